@@ -11,6 +11,9 @@ In an independent check, four appenders with limits on two nodes made 4,050 appe
 
 **What is left.** We don't hear of a limit that is set later, or of a descriptor that is passed to a program with one. Telling every appender of every size would mend that, and make each append to a shared log wait for all the nodes that write it. That wasn't built.
 
+**No append passes the limit now.** One from a kernel that is behind takes the slow way anyway. There the node reads its caller's limit, and the transaction fails with `EFBIG` if the true end would pass it (`Place::EndWithin`).
+A local file system would write the part that fits, and then send `SIGXFSZ`. A caller outside the node's PID namespace has no number to ask about, which is left as part of K4. The trial `append-past-a-later-limit` failed before.
+
 **Tests.** The trial `append-under-a-limit` fails without the fix. `append-under-a-later-limit` is expected to fail.
 
 **Seen once since.** In an independent check of the promises (`sizes`, seed 266536), an append got `EFBIG` 1.5 ms before another node's `truncate` returned, and 4 ms after a third had appended at the new end. By reading, the kernel holds the limit against its own size without asking, and kernels are told one after another, as in K3. It has no trial of its own, and no fix has been tried.

@@ -313,11 +313,24 @@ pub fn time_run(thread: u32) -> Option<Duration> {
     Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
 }
 
-/// Whether it is seen to have a limit on the sizes of files.
-pub fn has_size_limit(thread: u32) -> bool {
-    let limits = read(thread, "limits").unwrap_or_default();
-    let limit = limits.lines().find_map(|line| line.strip_prefix("Max file size"));
-    limit.is_some_and(|limit| !limit.trim_start().starts_with("unlimited"))
+/// Its limit on the sizes of files, if it is seen to have one.
+pub fn size_limit(thread: u32) -> Option<u64> {
+    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
+    // SAFETY: it sets nothing, and writes only to `limit`.
+    if thread == 0
+        || unsafe { libc::prlimit(thread as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &mut limit) } == 0
+    {
+        return Some(limit.rlim_cur).filter(|limit| *limit != libc::RLIM_INFINITY);
+    }
+    // For another user's, that takes `CAP_SYS_RESOURCE`.
+    let limits = read(thread, "limits").ok()?;
+    limits
+        .lines()
+        .find_map(|line| line.strip_prefix("Max file size"))?
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()
 }
 
 pub fn is_runnable(thread: u32) -> bool {

@@ -60,6 +60,8 @@ pub enum Error {
     Deadlock,
     #[error("this user holds too many file locks on this node")]
     TooManyLocks,
+    #[error("another node has moved the file's end, from which this lock may count; ask again")]
+    LockInDoubt,
     #[error("too many files are open for reading on this mount; close some, or raise the lease")]
     TooManyOpen,
     #[error("this user's open directories hold too much of the mount's memory; close some")]
@@ -143,7 +145,7 @@ impl Error {
             Error::NoSpace => libc::ENOSPC,
             Error::ReadOnly => libc::EROFS,
             Error::Deadlock => libc::EDEADLK,
-            Error::TooManyLocks => libc::ENOLCK,
+            Error::TooManyLocks | Error::LockInDoubt => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,
             Error::TooMuchMemory => libc::ENOMEM,
             Error::Interrupted => libc::EINTR,

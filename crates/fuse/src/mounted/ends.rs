@@ -363,7 +363,9 @@ impl Mounted {
                 if place == Place::End && offset == ENDLESS {
                     return Err(Box::pin(self.refuse_endless_append(asker, ino)).await?);
                 }
-                match write(place).await? {
+                // The kernel has held the caller's limit against a size that may be too small.
+                let limit = (place == Place::End).then(|| callers::size_limit(asker.thread)).flatten();
+                match write(limit.map_or(place, Place::EndWithin)).await? {
                     // With no other node about, the kernel had the true size. So this is no append.
                     None if !appends && offset < ENDLESS && !node.has_shared(ino) => {
                         write(Place::At(offset)).await?

@@ -2,6 +2,9 @@
 //!
 //! The kernel works its range out from the size that it has, without asking. That size is stale if the file is open only
 //! for appending, and [`ENDLESS`] after a time without a lease. It keeps no record of the lock, so we may choose another range.
+//!
+//! The request doesn't say whether it counts from the end. If we can't see its call either, and the size is stale, it is
+//! refused, and the kernel is set right.
 
 use std::ops::Range;
 
@@ -12,6 +15,7 @@ use super::Mounted;
 use super::opens::needs_no_size;
 use crate::callers::{self, LockRange};
 use crate::open_files::ENDLESS;
+use crate::reach::Target;
 
 /// Just past the last byte that can be locked.
 const LIMIT: i128 = i64::MAX as i128 + 1;
@@ -28,11 +32,19 @@ impl Mounted {
         }
         let seen = match self.node.env().blocking(move || callers::lock_range(thread)).await {
             Some(LockRange { whence: libc::SEEK_END, start, len }) => Some((start, len)),
-            None if may_be_endless => None,
+            None if lock.bytes != FileLock::WHOLE_FILE => None,
             _ => return Ok(lock),
         };
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
-        let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else { return Ok(lock) };
+        let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else {
+            let target = Target { ino: lock.owner.ino, entrance: self.revoker.entrance.clone(), thread };
+            let is_stale = move || target.kept_size().is_some_and(|kept| kept != size);
+            if needs_no_size(by) && self.node.env().blocking(is_stale).await {
+                Box::pin(self.node.restore_size(lock.owner.ino)).await;
+                return Err(Error::LockInDoubt);
+            }
+            return Ok(lock);
+        };
         let bytes =
             from_end(size, start, len).ok_or(Error::Invalid("a lock outside the file's possible range"))?;
         Ok(FileLock { bytes, ..lock })

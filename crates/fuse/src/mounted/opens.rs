@@ -71,7 +71,9 @@ impl Mounted {
             (MAY_HIDE, former_ends::is_needed(thread, flags)),
             (
                 LIMITED,
-                flags & libc::O_APPEND != 0 && mode == libc::O_WRONLY && callers::has_size_limit(thread),
+                flags & libc::O_APPEND != 0
+                    && mode == libc::O_WRONLY
+                    && callers::size_limit(thread).is_some(),
             ),
             (READS, mode != libc::O_WRONLY),
             (WRITES, mode != libc::O_RDONLY),

@@ -193,9 +193,8 @@ impl Changing<'_> {
         let (node, ino, size) = (&self.held.node, self.ino, self.held.size);
         let offset = match place {
             Place::At(offset) if offset < size => offset,
-            Place::Guessed(offset) if offset != size => return Ok(None),
             _ => {
-                let offset = if let Place::At(offset) = place { offset } else { size };
+                let Some(offset) = place.offset(size, data.len())? else { return Ok(None) };
                 let write = || node.write_once(ino, place, data.clone(), drop_privileges);
                 return self.grow((offset, data), write).await;
             }

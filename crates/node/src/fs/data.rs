@@ -24,8 +24,22 @@ const COPY_STEP: u64 = 256 << 20;
 pub enum Place {
     At(u64),
     End,
+    /// The same, unless the file would then be longer than this.
+    EndWithin(u64),
     /// The kernel's offset, which may stand for the end. Nothing is written unless it is the end.
     Guessed(u64),
+}
+
+impl Place {
+    /// Where `len` bytes go in a file of this `size`, if anywhere.
+    pub fn offset(self, size: u64, len: usize) -> Result<Option<u64>> {
+        match self {
+            Place::At(offset) => Ok(Some(offset)),
+            Place::EndWithin(limit) if size + len as u64 > limit => Err(Error::FileTooLarge),
+            Place::End | Place::EndWithin(_) => Ok(Some(size)),
+            Place::Guessed(offset) => Ok((offset == size).then_some(size)),
+        }
+    }
 }
 
 pub struct Written {
@@ -164,12 +178,7 @@ impl Node {
     ) -> Result<Option<Written>> {
         let (began, mut has_earned_turn) = (self.core.env.now(), false);
         let writing = self.change_data(ino, Effect::Adds, |txn, file| {
-            let offset = match place {
-                Place::At(offset) => offset,
-                Place::End => file.size,
-                Place::Guessed(offset) if offset != file.size => return Ok(None),
-                Place::Guessed(offset) => offset,
-            };
+            let Some(offset) = place.offset(file.size, data.len())? else { return Ok(None) };
             has_earned_turn = offset == file.size && txn.has_waited_for_lock();
             if drop_privileges {
                 file.drop_privileges();
