@@ -3,6 +3,7 @@
 //! All of this blocks.
 
 use std::io::{self, ErrorKind};
+use std::ptr::null;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -317,9 +318,8 @@ pub fn time_run(thread: u32) -> Option<Duration> {
 pub fn size_limit(thread: u32) -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
     // SAFETY: it sets nothing, and writes only to `limit`.
-    if thread == 0
-        || unsafe { libc::prlimit(thread as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &mut limit) } == 0
-    {
+    let mut ask = || unsafe { libc::prlimit(thread as i32, libc::RLIMIT_FSIZE, null(), &mut limit) };
+    if thread == 0 || ask() == 0 {
         return Some(limit.rlim_cur).filter(|limit| *limit != libc::RLIM_INFINITY);
     }
     // For another user's, that takes `CAP_SYS_RESOURCE`.

@@ -38,8 +38,11 @@ impl Mounted {
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
         let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else {
             let target = Target { ino: lock.owner.ino, entrance: self.revoker.entrance.clone(), thread };
-            let is_stale = move || target.kept_size().is_some_and(|kept| kept != size);
-            if needs_no_size(by) && self.node.env().blocking(is_stale).await {
+            let is_stale = move || target.kept_size() != Some(size);
+            if needs_no_size(by)
+                && self.node.has_shared(lock.owner.ino)
+                && self.node.env().blocking(is_stale).await
+            {
                 Box::pin(self.node.restore_size(lock.owner.ino)).await;
                 return Err(Error::LockInDoubt);
             }
