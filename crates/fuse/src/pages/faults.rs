@@ -1,6 +1,5 @@
 //! A twin's pages, from their first fault until the twin is taken back.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -19,6 +18,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Reader, Result, Revocation, Side};
 
 use super::Lent;
+use super::pinned::Stowed;
 use crate::mounted::Mounted;
 use crate::sweep::Inode;
 
@@ -27,18 +27,19 @@ pub const EVERYTHING: Range<u64> = 0..u64::MAX;
 const FILES_AT_ONCE: usize = 64;
 
 /// Returns once the dirty pages among these have been written back.
-pub(super) fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
+pub(super) fn write_back(twin: &Stowed, bytes: Range<u64>) -> io::Result<()> {
     let how =
         libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     sync_range(twin, bytes, how)
 }
 
 /// Only for those that have begun.
-pub(super) fn await_write_backs(twin: &File, bytes: Range<u64>) -> io::Result<()> {
+pub(super) fn await_write_backs(twin: &Stowed, bytes: Range<u64>) -> io::Result<()> {
     sync_range(twin, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
 }
 
-fn sync_range(twin: &File, bytes: Range<u64>, how: libc::c_uint) -> io::Result<()> {
+fn sync_range(twin: &Stowed, bytes: Range<u64>, how: libc::c_uint) -> io::Result<()> {
+    let twin = twin.get()?;
     // A length of 0 has no end.
     let len = if bytes.end < i64::MAX as u64 { bytes.end - bytes.start } else { 0 };
     // SAFETY: it takes only numbers.

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use fuser::BackingId;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
-use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing::debug;
 
 use crate::attach;
@@ -44,19 +43,10 @@ pub fn mount_apart(root_mode: &str) -> io::Result<(OwnedFd, OwnedFd)> {
     Ok((connection.into(), root))
 }
 
-/// A file that is mapped takes a descriptor, and two more for a while after a write-back. Root may exceed its hard limit.
-fn allow_all_descriptors() {
-    let most = std::fs::read_to_string("/proc/sys/fs/nr_open").ok().and_then(|most| most.trim().parse().ok());
-    let raised =
-        most.map(|most| setrlimit(Resource::Nofile, Rlimit { current: Some(most), maximum: Some(most) }));
-    debug!(?raised, "asked for as many descriptors as a process can have");
-}
-
 impl Hidden {
     /// Also gives the first twin's backing id. It fails unless the `visible` connection can be passed through.
     pub fn start(requests: &Requests, visible: BorrowedFd) -> io::Result<(Self, u32)> {
         let ((connection, root), background) = (mount_apart("40000")?, Arc::<Background>::default());
-        allow_all_descriptors();
         let identity = attach::identify(format!("/proc/self/fd/{}", root.as_raw_fd()).as_ref())?;
         let abort = attach::open_abort(identity.device)?;
         let session = crate::serve(HiddenRequests::new(requests, background.clone()), connection)?;

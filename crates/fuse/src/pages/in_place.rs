@@ -52,7 +52,7 @@ impl Changing<'_> {
         node.drop_tail((self.ino, Side::Visible), offset).await;
         let write = move || {
             lent.is_being_written.store(true, SeqCst);
-            let written = twin.write_all_at(&data, offset);
+            let written = twin.get().and_then(|twin| twin.write_all_at(&data, offset));
             lent.is_being_written.store(false, SeqCst);
             written
         };

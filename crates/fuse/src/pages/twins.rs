@@ -7,7 +7,6 @@
 //! Invariant: a twin that isn't lent has no pages.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,7 +22,7 @@ use shoal_node::{Error, Result};
 use tracing::warn;
 
 use super::hidden::{FIRST_TWIN, Hidden};
-use super::pinned::Dropping;
+use super::pinned::{Dropping, Stowed};
 
 #[derive(Default)]
 pub struct Twins {
@@ -64,7 +63,7 @@ pub struct Lent {
     pub ino: Ino,
     twin: Twin,
     /// Our own description of it, from its first fault on.
-    file: OnceLock<Arc<File>>,
+    file: OnceLock<Arc<Stowed>>,
     opening: futures::lock::Mutex<()>,
     /// Ends once the last write that has come from it has been made.
     last_write: Mutex<Option<oneshot::Receiver<()>>>,
@@ -83,7 +82,7 @@ impl Lent {
     }
 
     /// `None` if it has never had a page.
-    pub fn file(&self) -> Option<Arc<File>> {
+    pub fn file(&self) -> Option<Arc<Stowed>> {
         self.file.get().cloned()
     }
 
@@ -271,7 +270,7 @@ impl Twins {
         if let (None, Some(hidden)) = (lent.file.get(), self.hidden().cloned()) {
             let number = lent.number();
             let file = env.blocking(move || hidden.open_own(number)).await.map_err(failure)?;
-            lent.file.get_or_init(|| file.into());
+            lent.file.get_or_init(|| Stowed::new(file).into());
         }
         Ok(())
     }

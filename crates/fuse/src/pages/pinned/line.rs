@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::net::{
@@ -10,6 +10,9 @@ use rustix::net::{
     SendFlags, recvmsg, sendmsg,
 };
 use shoal_format::codec;
+
+/// In one message.
+pub const MOST_FILES: usize = 32;
 
 pub fn send(line: &mut UnixStream, message: &impl serde::Serialize) -> io::Result<()> {
     let bytes = codec::encode(message);
@@ -24,22 +27,24 @@ pub fn receive<T: serde::de::DeserializeOwned>(line: &mut UnixStream) -> io::Res
     codec::decode(&bytes, "test of pages").map_err(io::Error::other)
 }
 
-pub fn send_file(line: &UnixStream, file: BorrowedFd) -> io::Result<()> {
-    let (files, mut space) = ([file], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+pub fn send_files(line: &UnixStream, files: &[BorrowedFd]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&files));
+    assert!(control.push(SendAncillaryMessage::ScmRights(files)));
     rustix::io::retry_on_intr(|| sendmsg(line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
     Ok(())
 }
 
+pub fn receive_files(line: impl AsFd, how: RecvFlags) -> io::Result<Vec<OwnedFd>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
+    let (mut control, how) = (RecvAncillaryBuffer::new(&mut space), how | RecvFlags::CMSG_CLOEXEC);
+    rustix::io::retry_on_intr(|| recvmsg(&line, &mut [IoSliceMut::new(&mut [0])], &mut control, how))?;
+    Ok(match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(files)) => files.collect(),
+        _ => Vec::new(),
+    })
+}
+
 pub fn receive_file(line: &UnixStream) -> io::Result<OwnedFd> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let receive = || recvmsg(line, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC);
-    rustix::io::retry_on_intr(receive)?;
-    match control.drain().next() {
-        Some(RecvAncillaryMessage::ScmRights(mut files)) => files.next(),
-        _ => None,
-    }
-    .ok_or(io::ErrorKind::UnexpectedEof.into())
+    receive_files(line, RecvFlags::empty())?.pop().ok_or(io::ErrorKind::UnexpectedEof.into())
 }

@@ -19,13 +19,13 @@ mod line;
 mod own_reads;
 mod references;
 mod stores;
+mod stowed;
 mod suspects;
 mod tester;
 mod testing;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
@@ -38,6 +38,7 @@ use rustix::fs::{Advice, fadvise};
 use shoal_env::{Instant, Lane, Mark, Signal};
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
+use tokio::sync::Semaphore;
 use tracing::warn;
 
 use self::frees::Frees;
@@ -46,11 +47,12 @@ use self::lapses::Lapses;
 use self::own_reads::OwnReads;
 pub use self::own_reads::{Obstacle, OwnRead};
 use self::references::{References, page_size, pages_of};
+pub use self::stowed::Stowed;
 use self::suspects::Suspects;
 pub use self::tester::run as run_tester;
 #[allow(unused_imports)]
 pub use self::testing::Dropping;
-use self::testing::Testing;
+use self::testing::{MOST_TESTERS, Testing};
 pub use self::watch::Late;
 use self::watch::Watch;
 
@@ -66,6 +68,8 @@ const LONGEST_NAP: Duration = Duration::from_millis(100);
 const NO_READ_AHEAD: Duration = Duration::from_secs(30);
 /// Before Linux 6.16 a page can be reclaimed during its write-back, and reading it then waits for our answer.
 const REFERENCE_PATIENCE: Duration = Duration::from_secs(1);
+/// For taking references and looking at watches. Thousands of files can be written back at once.
+const MOST_THREADS: usize = 32;
 
 pub trait Host: Send + Sync + 'static {
     /// Under the file's lock, rewrites each page by [`Late::merge_into`], or has [`Pins::store`] put them in the twin. It must not wait for
@@ -84,6 +88,9 @@ pub struct Pins {
     /// Wakes those tasks.
     news: Signal,
     testing: Testing,
+    threads: Semaphore,
+    /// For the tests that nobody is waiting for.
+    spare_testers: Semaphore,
     frees: Frees,
     lapses: Lapses,
     own_reads: OwnReads,
@@ -91,9 +98,20 @@ pub struct Pins {
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
+        let (threads, spare_testers) = (Semaphore::new(MOST_THREADS), Semaphore::new(MOST_TESTERS));
         let (files, news, testing, frees, lapses, own_reads) = Default::default();
-        let pins =
-            Arc::new(Self { node, host: Box::new(host), files, news, testing, frees, lapses, own_reads });
+        let pins = Arc::new(Self {
+            node,
+            threads,
+            spare_testers,
+            host: Box::new(host),
+            files,
+            news,
+            testing,
+            frees,
+            lapses,
+            own_reads,
+        });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {
             while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
@@ -123,7 +141,12 @@ impl Pins {
         self.host.lose(ino, Error::ReadUnfinished);
     }
 
-    fn enter<T>(self: &Arc<Self>, ino: Ino, twin: &Arc<File>, change: impl FnOnce(&mut Suspects) -> T) -> T {
+    fn enter<T>(
+        self: &Arc<Self>,
+        ino: Ino,
+        twin: &Arc<Stowed>,
+        change: impl FnOnce(&mut Suspects) -> T,
+    ) -> T {
         let mut files = self.files.lock();
         let suspects = files.entry(ino).or_insert_with(|| {
             self.node.env().detach(Lane::Prompt, self.clone().tend(ino));
@@ -137,7 +160,7 @@ impl Pins {
     /// be answered until this resolves.
     pub fn written(
         self: &Arc<Self>,
-        (ino, twin): (Ino, &Arc<File>),
+        (ino, twin): (Ino, &Arc<Stowed>),
         offset: u64,
         data: &[u8],
         is_write_back: bool,
@@ -150,7 +173,7 @@ impl Pins {
         let (pins, twin) = (self.clone(), twin.clone());
         async move {
             if !wanted.is_empty() {
-                let env = pins.node.env().clone();
+                let (env, _thread, pins) = (pins.node.env(), pins.threads.acquire().await, pins.clone());
                 let hold = move || {
                     let taken = pins.take_references(ino, &twin, &wanted);
                     pins.try_with(ino, |it| it.hold_written(&wanted, taken));
@@ -160,8 +183,8 @@ impl Pins {
         }
     }
 
-    fn take_references(&self, ino: Ino, twin: &File, pages: &[u64]) -> References {
-        let taken = self.testing.as_own_thread(|| References::take(twin, pages.iter().copied()));
+    fn take_references(&self, ino: Ino, twin: &Stowed, pages: &[u64]) -> References {
+        let taken = self.testing.as_own_thread(|| References::take(&*twin.get()?, pages.iter().copied()));
         taken.inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
     }
 
@@ -184,7 +207,7 @@ impl Pins {
     ///
     /// Reading ahead can ask for a single page, which looks like a fault. But then its thread goes on to the page that it needs.
     /// So the page that it last got is evicted, if that is watched. The kernel spares one that is mapped.
-    pub async fn undo_read_ahead(&self, (ino, twin): (Ino, Arc<File>), bytes: Range<u64>, thread: u32) {
+    pub async fn undo_read_ahead(&self, (ino, twin): (Ino, Arc<Stowed>), bytes: Range<u64>, thread: u32) {
         let pages = pages_of(bytes);
         let is_watched = self.is_newly_watched(ino, &pages);
         let swap = |it: &mut Suspects| match is_watched {
@@ -192,8 +215,8 @@ impl Pins {
             false => it.last_reread.remove(&thread),
         };
         if let Some(page) = self.with(ino, swap).flatten().filter(|page| *page < pages.start) {
-            let evict =
-                move || fadvise(twin, page * page_size(), NonZero::new(page_size()), Advice::DontNeed);
+            let (offset, len) = (page * page_size(), NonZero::new(page_size()));
+            let evict = move || twin.get().map(|twin| fadvise(twin, offset, len, Advice::DontNeed));
             let _ = self.node.env().blocking(evict).await;
         }
     }
@@ -229,6 +252,7 @@ impl Pins {
             return Vec::new();
         }
         let look = move || watches.iter().map(|watch| watch.look(&pages)).collect::<io::Result<Vec<_>>>();
+        let _thread = self.threads.acquire().await;
         let found = self.node.env().blocking(look).await;
         found.inspect_err(|error| self.lose(ino, error)).unwrap_or_default().concat()
     }
@@ -265,7 +289,9 @@ impl Pins {
                 let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
                 it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
             };
-            if self.with(ino, is_due) == Some(true) && self.testing.has_room() {
+            if self.with(ino, is_due) == Some(true)
+                && let Ok(_tester) = self.spare_testers.try_acquire()
+            {
                 let pins = self.clone();
                 env.blocking(move || pins.test_unless_busy(ino)).await;
             }

@@ -4,7 +4,7 @@
 //! lands in it afterwards.
 
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Read};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
@@ -13,7 +13,8 @@ use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
 use rangemap::RangeSet;
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
-use super::line::{receive, receive_file, send, send_file};
+use super::line::{receive, receive_file, send, send_files};
+use super::stowed::Stowed;
 
 /// A pipe of this size is allowed by default.
 const PIPE_BYTES: usize = 1 << 20;
@@ -55,8 +56,8 @@ pub fn absent(file: &File, pages: Range<Page>) -> io::Result<Vec<Page>> {
 
 /// It has one page in each slot.
 struct Pipe {
-    reader: PipeReader,
-    writer: PipeWriter,
+    reader: Stowed,
+    writer: Stowed,
     pages: Vec<Page>,
 }
 
@@ -64,13 +65,16 @@ impl Pipe {
     fn new() -> io::Result<Self> {
         let (reader, writer) = io::pipe()?;
         fcntl_setpipe_size(&writer, PIPE_BYTES)?;
-        Ok(Self { reader, writer, pages: Vec::new() })
+        Ok(Self { reader: Stowed::new(reader), writer: Stowed::new(writer), pages: Vec::new() })
     }
 
     /// Moves its next pages, which it no longer lists.
     fn pass_on(&self, count: usize, to: &Self) -> io::Result<()> {
         let len = count * page_size() as usize;
-        expect_whole(splice(&self.reader, None, &to.writer, None, len, SpliceFlags::NONBLOCK)?, len)
+        expect_whole(
+            splice(self.reader.get()?, None, to.writer.get()?, None, len, SpliceFlags::NONBLOCK)?,
+            len,
+        )
     }
 
     fn room(&self) -> u64 {
@@ -94,8 +98,8 @@ impl References {
                 let pipe = taken.pipe_with_room()?;
                 let (mut at, len) =
                     (run.start * page_size(), pipe.room().min(run.end - run.start) * page_size());
-                let take =
-                    || splice(file, Some(&mut at), &pipe.writer, None, len as usize, SpliceFlags::empty());
+                let writer = pipe.writer.get()?;
+                let take = || splice(file, Some(&mut at), &writer, None, len as usize, SpliceFlags::empty());
                 let count = rustix::io::retry_on_intr(take).unwrap_or(0) as u64 / page_size();
                 pipe.pages.extend(run.start..run.start + count);
                 run.start += count.max(1);
@@ -110,14 +114,15 @@ impl References {
 
     pub fn send(self, line: &mut UnixStream) -> io::Result<()> {
         send(line, &Vec::from_iter(self.0.iter().map(|pipe| &pipe.pages)))?;
-        let mut ends = self.0.iter().flat_map(|pipe| [pipe.reader.as_fd(), pipe.writer.as_fd()]);
-        ends.try_for_each(|end| send_file(line, end))
+        let mut ends = self.0.iter().flat_map(|pipe| [&pipe.reader, &pipe.writer]);
+        ends.try_for_each(|end| send_files(line, &[end.get()?.as_fd()]))
     }
 
     pub fn receive(line: &mut UnixStream) -> io::Result<Self> {
         let lists: Vec<Vec<Page>> = receive(line)?;
         let pipe = |pages| {
-            Ok(Pipe { reader: receive_file(line)?.into(), writer: receive_file(line)?.into(), pages })
+            let end = || receive_file(line).map(Stowed::new);
+            Ok(Pipe { reader: end()?, writer: end()?, pages })
         };
         lists.into_iter().map(pipe).collect::<io::Result<_>>().map(Self)
     }
@@ -150,7 +155,7 @@ impl References {
     pub fn duplicate(&self, within: &Range<Page>) -> io::Result<Self> {
         let duplicate = |pipe: &Pipe| {
             let (copy, len) = (Pipe::new()?, pipe.pages.len() * page_size() as usize);
-            expect_whole(tee(&pipe.reader, &copy.writer, len, SpliceFlags::NONBLOCK)?, len)?;
+            expect_whole(tee(pipe.reader.get()?, copy.writer.get()?, len, SpliceFlags::NONBLOCK)?, len)?;
             Ok(Pipe { pages: pipe.pages.clone(), ..copy })
         };
         let wanted = self.0.iter().filter(|pipe| pipe.pages.iter().any(|page| within.contains(page)));
@@ -158,8 +163,10 @@ impl References {
     }
 
     /// `read` must take exactly one page from the pipe each time.
-    pub fn read_each(self, mut read: impl FnMut(Page, &PipeReader) -> io::Result<()>) -> io::Result<()> {
-        self.0.iter().try_for_each(|pipe| pipe.pages.iter().try_for_each(|page| read(*page, &pipe.reader)))
+    pub fn read_each(self, mut read: impl FnMut(Page, &File) -> io::Result<()>) -> io::Result<()> {
+        self.0
+            .iter()
+            .try_for_each(|pipe| pipe.pages.iter().try_for_each(|page| read(*page, &*pipe.reader.get()?)))
     }
 
     /// Shows what is now in each of the pages that lie `within` these.
@@ -172,7 +179,7 @@ impl References {
             {
                 if within.contains(&run[0]) {
                     bytes.resize(run.len() * size, 0);
-                    pipe.reader.read_exact(&mut bytes)?;
+                    pipe.reader.get()?.read_exact(&mut bytes)?;
                     run.iter().zip(bytes.chunks(size)).for_each(|(page, bytes)| show(*page, bytes));
                 } else {
                     pipe.pass_on(run.len(), discarded.pipe_with_room()?)?;

@@ -2,7 +2,6 @@
 //!
 //! A `write` to the twin wouldn't do. It takes the inode's lock, which an `msync` holds while it waits for these.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use shoal_node::{Error, Result};
 use super::references::{page_size, pages_of};
 use super::tester::Exchange;
 use super::testing::TEST_PATIENCE;
-use super::{Late, Pins};
+use super::{Late, Pins, Stowed};
 
 impl Pins {
     /// Has `write_back` write these bytes back, with all that finished reads have brought. It blocks.
@@ -22,7 +21,7 @@ impl Pins {
     /// A page can be written back while it is pinned. The block layer then makes it dirty again only some time after its read has returned.
     pub fn collect(
         self: &Arc<Self>,
-        (ino, twin): (Ino, &Arc<File>),
+        (ino, twin): (Ino, &Arc<Stowed>),
         bytes: Range<u64>,
         write_back: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
@@ -50,7 +49,7 @@ impl Pins {
     }
 
     /// Merges late bytes into the twin's own pages, which are then dirty. Their faults must not wait for a merge.
-    pub async fn store(self: &Arc<Self>, twin: Arc<File>, late: &[Late], may_time_out: bool) -> Result<()> {
+    pub async fn store(self: &Arc<Self>, twin: Arc<Stowed>, late: &[Late], may_time_out: bool) -> Result<()> {
         let (pins, late) = (self.clone(), late.to_vec());
         let store = move || {
             let store = |exchanges| {
@@ -68,7 +67,7 @@ impl Pins {
     }
 
     /// As [`Pins::settle`], for an `msync` that can't wait for [`super::Host::merge`]. If this fails, the bytes are merged later.
-    pub async fn settle_by_storing(self: &Arc<Self>, ino: Ino, twin: Arc<File>) -> Result<()> {
+    pub async fn settle_by_storing(self: &Arc<Self>, ino: Ino, twin: Arc<Stowed>) -> Result<()> {
         let late = self.find_late(ino, 0..u64::MAX).await;
         if !late.is_empty() {
             self.store(twin, &late, true).await?;

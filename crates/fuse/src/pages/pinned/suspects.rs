@@ -1,7 +1,6 @@
 //! One file's suspects, and its watches. Nothing here waits for the kernel or the node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use rangemap::RangeSet;
 use shoal_env::Instant;
 
 use super::references::{Page, References, absent, page_size, pages_of, runs};
+use super::stowed::Stowed;
 use super::tester::Verdict;
 use super::watch::{Base, Watch};
 
@@ -44,7 +44,7 @@ struct Suspect {
 
 pub struct Suspects {
     /// There is one while there are suspects.
-    pub twin: Option<Arc<File>>,
+    pub twin: Option<Arc<Stowed>>,
     pages: BTreeMap<Page, Suspect>,
     references: References,
     /// The pages of the present test that the kernel has asked for anew, with their bases.
@@ -222,7 +222,7 @@ impl Suspects {
         let Some(twin) = &self.twin else { return Ok(0) };
         let mut gone = BTreeSet::new();
         for run in runs(self.in_state(Hold::Held)) {
-            gone.extend(absent(twin, run)?);
+            gone.extend(absent(&*twin.get()?, run)?);
         }
         let asked = Vec::from_iter(self.pages.range(asked).map(|(page, it)| (*page, it.hold)));
         gone.extend(asked.iter().filter(|(_, hold)| *hold == Hold::Held).map(|(page, _)| page));
@@ -323,9 +323,9 @@ mod tests {
     use super::*;
 
     /// All three pages have been written back.
-    fn written() -> (Suspects, Arc<File>) {
+    fn written() -> (Suspects, Arc<std::fs::File>) {
         let (mut suspects, file) = (Suspects::new(Instant::default()), Arc::new(numbered(3)));
-        suspects.twin = Some(file.clone());
+        suspects.twin = Some(Stowed::new(file.try_clone().unwrap()).into());
         let data = Vec::from_iter((0..3 * page_size()).map(|at| (at / page_size()) as u8));
         let wanted = suspects.note_write_back(0, &data);
         suspects.hold_written(&wanted, References::take(&file, wanted.clone()).unwrap()).unwrap();

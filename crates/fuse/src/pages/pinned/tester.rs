@@ -18,8 +18,9 @@ use memmap2::{Advice, MmapOptions, MmapRaw};
 use rangemap::RangeSet;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::line::{receive, receive_file, send, send_file};
+use super::line::{receive, receive_file, send, send_files};
 use super::references::{Page, References, absent, page_size, runs};
+use super::stowed::Stowed;
 
 /// Runs of pages share a mapping while it is no longer than this many pages.
 const MOST_MAPPED: u64 = 1 << 18;
@@ -81,22 +82,22 @@ impl Tester {
         self.line.read_exact(&mut [0])
     }
 
-    pub fn test(&mut self, file: &File, pages: &RangeSet<Page>) -> io::Result<Verdict> {
+    pub fn test(&mut self, file: &Stowed, pages: &RangeSet<Page>) -> io::Result<Verdict> {
         self.ask(file, &Job::Test(pages.clone()))
     }
 
     /// Those of these pages that the kernel lacks, or has yet to fill.
-    pub fn unfilled(&mut self, file: &File, pages: RangeSet<Page>) -> io::Result<RangeSet<Page>> {
+    pub fn unfilled(&mut self, file: &Stowed, pages: RangeSet<Page>) -> io::Result<RangeSet<Page>> {
         self.ask(file, &Job::Find(pages)).map(|verdict| verdict.absent)
     }
 
     /// Gives the pages that couldn't be had.
-    pub fn store(&mut self, file: &File, exchanges: Vec<Exchange>) -> io::Result<RangeSet<Page>> {
+    pub fn store(&mut self, file: &Stowed, exchanges: Vec<Exchange>) -> io::Result<RangeSet<Page>> {
         self.ask(file, &Job::Store(exchanges)).map(|verdict| verdict.absent)
     }
 
-    fn ask(&mut self, file: &File, job: &Job) -> io::Result<Verdict> {
-        send_file(&self.line, file.as_fd())?;
+    fn ask(&mut self, file: &Stowed, job: &Job) -> io::Result<Verdict> {
+        send_files(&self.line, &[file.get()?.as_fd()])?;
         send(&mut self.line, job)?;
         let verdict = receive(&mut self.line)?;
         Ok(Verdict { references: References::receive(&mut self.line)?, ..verdict })
@@ -107,9 +108,10 @@ impl Tester {
         let mut file = File::from(memfd_create("probe", MemfdFlags::CLOEXEC)?);
         file.write_all(&vec![1; page_size() as usize])?;
         absent(&file, 0..1).map_err(|error| io::Error::other(format!("`cachestat` fails: {error}")))?;
+        let copy = Stowed::new(file.try_clone()?);
         let mut is_refused = || {
             self.wait_until_idle(None)?;
-            self.test(&file, &runs([0])).map(|verdict| !verdict.refused.is_empty())
+            self.test(&copy, &runs([0])).map(|verdict| !verdict.refused.is_empty())
         };
         let held = References::take(&file, [0])?;
         if !is_refused()? {

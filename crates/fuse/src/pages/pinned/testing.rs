@@ -1,7 +1,6 @@
 //! When a file's suspects are tested, and for how long a drop waits for them.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +11,13 @@ use shoal_env::Mark;
 use shoal_format::Ino;
 use tracing::warn;
 
-use super::Pins;
 use super::references::References;
 use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
+use super::{Pins, Stowed};
 use crate::pages::faults::{EVERYTHING, write_back};
 
-const MOST_TESTERS: usize = 8;
+pub const MOST_TESTERS: usize = 8;
 /// A test waits for pages that are locked or being written back. After this it counts as refused.
 pub const TEST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between the tests of a drop that waits. It doubles.
@@ -40,11 +39,6 @@ struct Testers {
 }
 
 impl Testing {
-    /// A test that can wait does, so that thousands of files don't each keep a thread in the queue.
-    pub fn has_room(&self) -> bool {
-        self.testers.lock().busy < MOST_TESTERS
-    }
-
     pub fn is_own(&self, thread: u32) -> bool {
         self.own.lock().contains(&thread)
     }
@@ -107,7 +101,7 @@ impl Pins {
     /// may have pinned some pages and be waiting for others.
     ///
     /// It waits for a lease at most: any program can keep a page for ever, as by `vmsplice`.
-    pub async fn before_drop(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+    pub async fn before_drop(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>) -> Dropping {
         let (pins, twin) = (self.clone(), twin.clone());
         let wait = move || {
             let (until, mut nap) = (pins.now() + pins.node.lease().1, FIRST_NAP);
@@ -137,7 +131,7 @@ impl Pins {
 
     /// Comes before each call that invalidates a twin's pages. One that sleeps at a page can outlast its purpose, and
     /// must not go on during a test. It blocks.
-    pub fn before_invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+    pub fn before_invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>) -> Dropping {
         let turn = self.enter(ino, twin, |it| it.turn.clone());
         let _turn = turn.read();
         self.with(ino, |it| it.drops += 1);
@@ -156,7 +150,7 @@ impl Pins {
 
     /// For a test that has failed, maybe at a page that `MADV_REMOVE` took and a new fault keeps locked. That fault can be
     /// waiting for a drop, and the drop for our turn. So such pages are left out, and the wait for the others has a bound.
-    fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<File>, tested: &RangeSet<u64>) -> References {
+    fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>, tested: &RangeSet<u64>) -> References {
         let unfilled = self.testing.with_tester(Some(TEST_PATIENCE), |it| it.unfilled(twin, tested.clone()));
         let unfilled = BTreeSet::from_iter(unfilled.unwrap_or_default().into_iter().flatten());
         let pages = Vec::from_iter(tested.iter().cloned().flatten().filter(|page| !unfilled.contains(page)));
