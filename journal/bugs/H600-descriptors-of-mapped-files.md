@@ -18,4 +18,4 @@ Sockets are packed only with their own level: in one queue they would form a cha
 
 The threads came from two places. Thousands of files' tasks each saw a free tester before any had taken one, and each write-back took a thread for its `splice`. Both now take a permit first.
 
-The trial is `more-mapped-files-than-descriptors`. **It costs** a mutex for each use of a pipe. The kernel's memory is as before: about 10 KiB for each pipe, for the 5 s until its test.
+The trial is `more-mapped-files-than-descriptors`. With 3,000 files the node had 90 threads after the `syncfs`; the build before failed at the 997th. **It costs** a mutex for each use of a pipe. The kernel's memory is as before: about 10 KiB for each pipe, for the 5 s until its test.
