@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags, openat, openat2, statx};
 use rustix::io::Errno;
 use shoal_format::Ino;
 
+use crate::side_door::SideDoor;
 use crate::{mount_table, outside};
 
 /// Opening a file so takes no request, and no permission on the file itself.
@@ -24,18 +25,32 @@ pub struct Entrance {
     pub at: PathBuf,
     /// The mount's, from before its first request.
     pub device: OnceLock<(u32, u32)>,
+    pub side_door: OnceLock<SideDoor>,
     /// The last way that was borrowed.
     borrowed: Mutex<Option<PathBuf>>,
 }
 
 impl Entrance {
     pub fn new(at: &Path) -> Self {
-        Self { at: at.into(), device: OnceLock::new(), borrowed: Mutex::default() }
+        Self {
+            at: at.into(),
+            device: OnceLock::new(),
+            side_door: OnceLock::new(),
+            borrowed: Mutex::default(),
+        }
     }
 
     /// Whether the mount is still where it was made. That takes no request.
     pub fn is_in_place(&self) -> bool {
         self.identify(CWD, &self.at).is_some()
+    }
+
+    /// Calls `enter` with this entrance, or with one through the [`SideDoor`] if no process can lend us a way. It blocks.
+    pub fn surely<T>(self: &Arc<Self>, enter: impl FnOnce(&Arc<Self>) -> T) -> T {
+        let has_way = || self.is_in_place() || outside::call(|| self.hold().is_some()) == Some(true);
+        let open = || self.side_door.get().filter(|_| !has_way())?.open(*self.device.get()?);
+        let Some(door) = open() else { return enter(self) };
+        enter(&Arc::new(Self { device: self.device.clone(), ..Self::new(&door.path()) }))
     }
 
     /// A directory of the mount, and an entrance that serves this thread for as long as it keeps that. It takes no request.

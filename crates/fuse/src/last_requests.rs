@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Once;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -16,6 +17,9 @@ const ROOM: usize = 2 << 20;
 const NAP: Duration = Duration::from_millis(10);
 /// Puts the requests that the node has read back into the queue. Linux before 6.9 refuses it.
 const NOTIFY_RESEND: i32 = 7;
+
+/// They take about a second. An older one keeps its caller waiting, and whoever needs its lock, until `umount -f`.
+const MOST_EARLIER: usize = 1 << 21;
 
 /// It is readable once all the node's threads have ended.
 pub struct LastRequests(OwnedFd);
@@ -56,7 +60,7 @@ pub fn room() -> Vec<u8> {
     vec![0; ROOM]
 }
 
-pub fn resend(mut connection: &File) -> bool {
+fn resend(mut connection: &File) -> bool {
     connection.write(&message(NOTIFY_RESEND, &[0; 8], &[])).is_ok()
 }
 
@@ -67,7 +71,7 @@ pub fn answer_next(
     answer: impl Fn(Request) -> Option<Vec<u8>>,
 ) -> bool {
     // Each time, since a dying thread may have read one more.
-    resend(connection);
+    let is_resent = resend(connection);
     let _ = fcntl_setfl(connection, OFlags::NONBLOCK);
     is_readable(connection.as_fd(), NAP);
     if let Err(error) = connection.read(room) {
@@ -78,7 +82,22 @@ pub fn answer_next(
     let answer = answer(Request { opcode: word(1), node, thread: word(8) });
     let (code, body) = answer.map_or((-libc::ENOTCONN, Vec::new()), |body| (0, body));
     let _ = connection.write(&message(code, &room[8..16], &body));
+    if !is_resent {
+        fail_earlier(connection, u64::from_ne_bytes(room.as_chunks().0[1]));
+    }
     true
+}
+
+/// Where the kernel won't send again what the node had read. It numbers requests in twos, and refuses an answer to one that is over.
+fn fail_earlier(connection: &File, request: u64) {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let Ok(mut connection) = connection.try_clone() else { return };
+        let fail =
+            move |half: u64| _ = connection.write(&message(-libc::ENOTCONN, &(2 * half).to_ne_bytes(), &[]));
+        let _ = std::thread::Builder::new()
+            .spawn(move || (1..request / 2).rev().take(MOST_EARLIER).for_each(fail));
+    });
 }
 
 /// It begins with a `fuse_out_header`.

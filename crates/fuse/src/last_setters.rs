@@ -13,34 +13,32 @@ use crate::entrance::Entrance;
 use crate::last_requests::{self, Request};
 use crate::open_files::OpenFiles;
 use crate::outside;
+use crate::side_door::SideDoor;
 
 const GETATTR: u32 = 3;
 /// For our thread to get hold of the mount. The path there may lead through a file system that hangs.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Returns once they have all run, or we find no way to their locks, or `is_patient` says no.
-pub fn wait(
-    connection: &File,
-    entrance: Arc<Entrance>,
-    open_files: &OpenFiles,
-    is_patient: impl Fn() -> bool,
-) {
+/// Returns once they have all run, or we find no way to their locks.
+pub fn wait(connection: &Arc<File>, entrance: Arc<Entrance>, open_files: &OpenFiles) {
+    entrance.side_door.get_or_init(|| SideDoor::new(connection, Default::default()));
     let unseen = open_files.setters().into_iter().filter(|setter| setter.thread == 0);
     let locked = Vec::from_iter(unseen.map(|setter| setter.locked));
-    // Unless the requests that the node has read can be failed, their callers keep their locks.
-    if !outside::can_look() || !last_requests::resend(connection) {
+    if !outside::can_look() {
         return;
     }
     let (own, (running, ended)) = (Arc::new(AtomicU32::new(u32::MAX)), mpsc::channel::<()>());
     let (theirs, (entering, entered)) = (own.clone(), mpsc::channel::<()>());
-    outside::start(move || {
+    let take_locks = move |entrance: &Entrance| {
         theirs.store(nix::unistd::gettid().as_raw() as u32, Ordering::SeqCst);
         let held = entrance.hold();
         drop(entering);
-        let entrance = held.as_ref().map_or(&*entrance, |(_, through)| through);
+        let entrance = held.as_ref().map_or(entrance, |(_, through)| through);
         entrance.open_each(&locked, |file| _ = outside::set_no_time(file));
         drop(running);
-    });
+    };
+    let _ =
+        std::thread::Builder::new().spawn(move || entrance.surely(|way| outside::call(|| take_locks(way))));
     // Once a call has failed, a new `shoal mount` takes this one for dead and detaches it.
     let _ = entered.recv_timeout(PATIENCE);
     let let_in = |Request { opcode, node, thread }| {
@@ -48,7 +46,6 @@ pub fn wait(
     };
     let mut room = last_requests::room();
     while ended.try_recv() == Err(mpsc::TryRecvError::Empty)
-        && is_patient()
         && last_requests::answer_next(connection, &mut room, let_in)
     {}
 }

@@ -65,6 +65,7 @@ mod seekers;
 mod sentinel;
 mod setters;
 mod shares;
+mod side_door;
 mod sightings;
 mod staggered;
 mod submissions;

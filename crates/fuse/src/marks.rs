@@ -12,7 +12,6 @@ use std::time::Duration;
 use shoal_env::Env;
 use shoal_format::Ino;
 use shoal_ring::BEST_IO_SIZE;
-use tracing::warn;
 
 use crate::entrance::Entrance;
 use crate::outside::{self, Kept};
@@ -20,9 +19,6 @@ use crate::outside::{self, Kept};
 /// It doubles so many times, which takes a quarter of a second.
 const NAP: Duration = Duration::from_micros(125);
 const DOUBLINGS: u32 = 10;
-/// With no way left into the mount, the caller gets ten seconds. To wait for ever would hang it, and other nodes' appends.
-pub const BLIND_WAIT: Duration = Duration::from_secs(10);
-const BLIND_NAPS: u32 = (BLIND_WAIT.as_micros() / (NAP.as_micros() << DOUBLINGS)) as u32 + 2;
 
 /// A value for `st_blksize`.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,9 +30,13 @@ impl Mark {
         Self(last.map(|last| last.0).filter(|last| *last > BEST_IO_SIZE / 8).unwrap_or(BEST_IO_SIZE) / 2)
     }
 
-    /// False if it is in, or if we can't tell. It blocks.
-    pub fn is_missing(self, entrance: &Entrance, ino: Ino) -> bool {
-        matches!(outside::kept(entrance, ino), Kept::Attributes(kept) if kept.stx_blksize != self.0)
+    /// True too if we can't tell, unless the mount has ended. It blocks.
+    pub fn is_missing(self, entrance: &Arc<Entrance>, ino: Ino) -> bool {
+        match entrance.surely(|entrance| outside::kept(entrance, ino)) {
+            Kept::Attributes(kept) => kept.stx_blksize != self.0,
+            Kept::Nothing => false,
+            Kept::Unknown => entrance.side_door.get().is_some_and(|door| !door.has_ended()),
+        }
     }
 
     /// Also returns if `is_awaited` says that it no longer matters. It blocks.
@@ -47,19 +47,12 @@ impl Mark {
         holds_lock: bool,
         is_awaited: impl Fn() -> bool,
     ) {
-        let mut blind_naps = 0;
-        for naps in (0u32..).take_while(|_| is_awaited()) {
-            match outside::kept(entrance, ino) {
-                Kept::Attributes(kept) if kept.stx_blksize != self.0 => {}
-                Kept::Attributes(_) | Kept::Nothing => return,
-                Kept::Unknown if blind_naps < BLIND_NAPS => blind_naps += 1,
-                Kept::Unknown => return warn!(?ino, "can't see whether the kernel has taken in an answer"),
-            }
+        for naps in (0u32..).take_while(|_| is_awaited() && self.is_missing(entrance, ino)) {
             // The kernel may have let the inode go, and made it anew for us. A request under its lock would settle that.
             if naps == DOUBLINGS && holds_lock {
                 let entrance = entrance.clone();
-                let _ =
-                    std::thread::Builder::new().spawn(move || outside::look_between_writes(&entrance, ino));
+                let look = move || entrance.surely(|entrance| outside::look_between_writes(entrance, ino));
+                let _ = std::thread::Builder::new().spawn(look);
             }
             std::thread::sleep(NAP * 2u32.pow(naps.min(DOUBLINGS)));
         }

@@ -31,7 +31,8 @@ use crate::pages::Twins;
 use crate::reach::Target;
 use crate::requests::Requests;
 use crate::seekers::Seekers;
-use crate::setters::{LAST_LOOKS, Setters};
+use crate::setters::Setters;
+use crate::side_door::SideDoor;
 use crate::staggered::Staggered;
 use crate::{outside, raising};
 
@@ -66,7 +67,7 @@ impl Revoker {
             env: env.clone(),
             kept_sizes: Arc::default(),
             former_ends: Arc::default(),
-            seekers: Arc::new(Seekers::new(entrance.clone())),
+            seekers: Arc::default(),
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())?),
             entrance,
             open_files,
@@ -83,7 +84,10 @@ impl Revoker {
     }
 
     pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {
-        *self.connection.lock() = Some(Arc::new(session.as_fd().try_clone_to_owned()?.into()));
+        let connection = Arc::new(session.as_fd().try_clone_to_owned()?.into());
+        let mounted = self.mounted.get().cloned().unwrap_or_default();
+        self.entrance.side_door.get_or_init(|| SideDoor::new(&connection, mounted));
+        *self.connection.lock() = Some(connection);
         *self.notifier.lock() = Some(session.notifier());
 
         let ((queue, jobs), revoker, notifier) = (mpsc::channel(), self.clone(), session.notifier());
@@ -298,10 +302,14 @@ impl OuterCache for Revoker {
 
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         let (env, setters) = (self.env.clone(), self.setters.clone());
-        let pins = self.mounted.get().and_then(Weak::upgrade).map(|mounted| mounted.pins.clone());
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
         let preparing = async move {
-            OptionFuture::from(pins.as_ref().map(|pins| pins.settle_all())).await;
-            let _ = env.timeout(LAST_LOOKS, env.blocking(move || setters.close())).await;
+            let Some(mounted) = mounted else { return };
+            mounted.pins.settle_all().await;
+            // A node that has ended can see no mark. It doesn't leave, so the leader waits for its warden.
+            let mut closing = std::pin::pin!(env.blocking(move || setters.close()));
+            let (node, pause) = (&mounted.node, mounted.node.settings().heartbeat);
+            while env.timeout(pause, &mut closing).await.is_err() && node.check_running().is_ok() {}
         };
         preparing.boxed()
     }

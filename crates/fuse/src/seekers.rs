@@ -9,25 +9,27 @@
 //! A seeker holds the inode's lock throughout. So a file has one at a time, and the next request under that lock shows it done.
 //! One that is still waiting for its answer is never waited for: it needs the writer's lock, and the writer is waiting for us.
 //!
-//! We can't see a seeker outside our process namespace, so we take the inode's lock after it. The next holder may come first,
-//! and be waiting for the writer. But then some request stays unanswered, and only that ends the wait early.
+//! We can't see a seeker outside our process namespace, so we take the inode's lock after it. Its next holder may come first, and
+//! mustn't wait for a writer that waits for us. So the file's lock stays here until then, and no other node can begin to append.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::{Env, Instant, RealHost};
+use rustix::fs::SeekFrom;
+use shoal_env::Env;
 use shoal_format::Ino;
+use shoal_node::{Error, KeptLock, Result};
 
-use crate::entrance::Entrance;
+use crate::own_lookup::NO_ATTRIBUTE;
+use crate::reach::Target;
 use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_micros(50);
-/// For a seeker that we can't see, if we have no way to the inode's lock, or a request is as old.
-const BLIND_WAIT: Duration = Duration::from_millis(250);
-/// Otherwise. Any program can keep that lock without a request, by writing from memory that it is slow to supply.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// Without root the way to a file is a lookup, which can wait for a call that waits for the seeker.
+const LONGEST_LOOKUP: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -48,23 +50,14 @@ struct Seeker {
 #[derive(Default)]
 struct Table {
     of_files: HashMap<Ino, Seeker, foldhash::fast::FixedState>,
+    /// Of the files whose seekers we can't see.
+    locks: HashMap<Ino, KeptLock, foldhash::fast::FixedState>,
     last_serial: u64,
 }
 
+#[derive(Default)]
 pub struct Seekers {
     table: Mutex<Table>,
-    entrance: Arc<Entrance>,
-    /// When each of the mount's requests began to wait, by serials.
-    waiting: Mutex<BTreeMap<u64, Instant>>,
-}
-
-/// Lists a request that has had to wait, until it is dropped.
-pub struct Waiting(Arc<Seekers>, u64);
-
-impl Drop for Waiting {
-    fn drop(&mut self) {
-        self.0.waiting.lock().remove(&self.1);
-    }
 }
 
 /// Lasts from before the attributes for an answer are read until it has been sent.
@@ -74,7 +67,45 @@ pub struct Seek {
     serial: u64,
 }
 
+/// Calls `is_sure` once nothing can stop it, and returns when it has had the inode's lock. That comes before any check of permissions.
+fn pass_lock(file: &OwnedFd, may_be_read_only: bool, is_sure: impl FnOnce()) {
+    let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+    if !may_be_read_only {
+        is_sure();
+        let _ = rustix::fs::removexattr(&path, NO_ATTRIBUTE);
+    } else if let Ok(file) = std::fs::File::open(path) {
+        is_sure();
+        let _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
+    }
+}
+
 impl Seek {
+    /// For a seeker that we can't see. Has a thread take the inode's lock after it, or fails if that finds no way to the file.
+    pub async fn follow(&self, env: &Env, target: Target) -> Result<()> {
+        let (seekers, ino, serial, (tell, told)) =
+            (self.seekers.clone(), self.ino, self.serial, mpsc::channel());
+        let follow = move || {
+            let may_be_read_only = !target.entrance.is_in_place()
+                || target.entrance.mounts_of("self").any(|(_, is_read_only)| is_read_only);
+            let queue = |target: Target| {
+                target.by_any_way(None).map(|file| pass_lock(&file, may_be_read_only, || _ = tell.send(())))
+            };
+            target.entrance.surely(|way| outside::call(|| queue(Target { entrance: way.clone(), ..target })));
+            seekers.remove_if(ino, |seeker| seeker.serial == serial);
+        };
+        std::thread::Builder::new().spawn(follow).map_err(|_| Error::EndUnknown)?;
+        let patience = if outside::can_look() { Duration::MAX } else { LONGEST_LOOKUP };
+        env.blocking(move || told.recv_timeout(patience)).await.map_err(|_| Error::EndUnknown)
+    }
+
+    /// For one that is followed, and about to be answered. The file's `lock` stays until it is done.
+    pub fn keep(&self, lock: KeptLock) {
+        let mut table = self.seekers.table.lock();
+        if table.of_files.get(&self.ino).is_some_and(|seeker| seeker.serial == self.serial) {
+            table.locks.insert(self.ino, lock);
+        }
+    }
+
     /// If not, the attributes must be read again.
     pub fn may_answer(&self, size: u64) -> bool {
         let decide = |seeker: &mut Seeker| {
@@ -93,22 +124,8 @@ impl Drop for Seek {
 }
 
 impl Seekers {
-    pub fn new(entrance: Arc<Entrance>) -> Self {
-        Self { table: Mutex::default(), entrance, waiting: Mutex::default() }
-    }
-
-    pub fn note_waiting(self: &Arc<Self>) -> Waiting {
-        let (now, waiting) = (RealHost::now(), &mut *self.waiting.lock());
-        let serial = waiting.last_key_value().map_or(0, |(last, _)| last + 1);
-        waiting.insert(serial, now);
-        Waiting(self.clone(), serial)
-    }
-
-    fn has_old_request(&self) -> bool {
-        self.waiting.lock().first_key_value().is_some_and(|(_, since)| RealHost::now() > *since + BLIND_WAIT)
-    }
-
     pub fn begin(self: &Arc<Self>, ino: Ino, thread: u32) -> Seek {
+        self.remove_if(ino, |_| true);
         let table = &mut *self.table.lock();
         table.last_serial += 1;
         let serial = table.last_serial;
@@ -120,8 +137,8 @@ impl Seekers {
     pub async fn before_raising(self: &Arc<Self>, env: &Env, ino: Ino, size: u64) {
         let answered = match self.table.lock().of_files.get_mut(&ino) {
             Some(Seeker { stage: Stage::Asked(raised), .. }) => return *raised = size.max(*raised),
-            Some(seeker) => *seeker,
-            None => return,
+            Some(seeker) if seeker.thread != 0 => *seeker,
+            _ => return,
         };
         let seekers = self.clone();
         env.blocking(move || seekers.wait_for(ino, answered)).await;
@@ -132,17 +149,7 @@ impl Seekers {
         while stage() == Some(Stage::Sending) {
             std::thread::sleep(NAP);
         }
-        if thread == 0 {
-            let (entrance, began) = (self.entrance.clone(), RealHost::now());
-            let look =
-                std::thread::Builder::new().spawn(move || outside::look_between_writes(&entrance, ino));
-            let is_of_use = || look.as_ref().is_ok_and(|look| !look.is_finished()) && !self.has_old_request();
-            while stage().is_some()
-                && RealHost::now() < began + if is_of_use() { LONGEST_WAIT } else { BLIND_WAIT }
-            {
-                std::thread::sleep(NAP);
-            }
-        } else if !callers::wait_until_it_has_run(thread, || stage().is_some()) {
+        if !callers::wait_until_it_has_run(thread, || stage().is_some()) {
             // The page that it is waiting for may be waiting for the writer. The next size will look again.
             return;
         }
@@ -156,14 +163,16 @@ impl Seekers {
 
     /// The kernel no longer has these files.
     pub fn forget(&self, inos: &[Ino]) {
-        let of_files = &mut self.table.lock().of_files;
-        inos.iter().for_each(|ino| _ = of_files.remove(ino));
+        inos.iter().for_each(|ino| self.remove_if(*ino, |_| true));
     }
 
     fn remove_if(&self, ino: Ino, is_done: impl FnOnce(&Seeker) -> bool) {
-        let of_files = &mut self.table.lock().of_files;
-        if of_files.get(&ino).is_some_and(is_done) {
-            of_files.remove(&ino);
+        let mut table = self.table.lock();
+        if table.of_files.get(&ino).is_some_and(is_done) {
+            table.of_files.remove(&ino);
+            // To end that takes the node's mutex.
+            let _ended = table.locks.remove(&ino);
+            drop(table);
         }
     }
 

@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{FileHandle, Request};
 use parking_lot::Mutex;
@@ -26,14 +26,12 @@ use shoal_ring::BEST_IO_SIZE;
 
 use crate::callers;
 use crate::entrance::Entrance;
-use crate::marks::{BLIND_WAIT, Mark};
+use crate::marks::Mark;
 use crate::open_files::OpenFiles;
 use crate::outbox::{Outbox, Shape};
 
 /// Between looks for the marks of setters that the warden has listed.
 const STRIKING_PAUSE: Duration = Duration::from_millis(5);
-/// For the marks that a node looks at before it leaves. With no lease, a look would wait.
-pub const LAST_LOOKS: Duration = Duration::from_secs(2);
 
 /// A thread, which is 0 if it is outside our process namespace, and its request.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -71,6 +69,7 @@ struct Answer {
 struct File {
     /// How many [`Turn`]s there are.
     turns: u32,
+    unseen_turns: u32,
     looks: u64,
     on_its_way: Option<Answer>,
     /// The kernel may still have this one.
@@ -161,7 +160,10 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.setters.change(self.ino, |file| file.turns -= 1);
+        self.setters.change(self.ino, |file| {
+            file.turns -= 1;
+            file.unseen_turns -= u32::from(self.setter.thread == 0);
+        });
     }
 }
 
@@ -216,6 +218,7 @@ impl Setters {
         let files = &mut *self.files.lock();
         let file = files.entry(ino).or_default();
         file.turns += 1;
+        file.unseen_turns += u32::from(setter.thread == 0);
         file.on_its_way.take_if(|last| {
             (last.proof, proof) == (Proof::Lock, Proof::Lock)
                 || last.setter.thread == setter.thread && setter.thread != 0
@@ -240,25 +243,30 @@ impl Setters {
 
     /// Returns once no answer with attributes from before this call can still be taken in. It blocks.
     pub fn wait_for(&self, ino: Ino) {
-        self.wait_while(ino, || true);
+        let overtake = |file: &mut File| {
+            file.looks += 1;
+            file.on_its_way
+        };
+        let Some(Some(answer)) = self.change(ino, overtake) else { return };
+        let is_awaited = || self.change(ino, |file| file.on_its_way) == Some(Some(answer));
+        match answer.mark {
+            Some(mark) => mark.wait_until_seen(&self.entrance, ino, answer.proof == Proof::Lock, is_awaited),
+            None => _ = callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
+        }
+        self.change(ino, |file| file.on_its_way.take_if(|last| *last == answer));
     }
 
-    /// The same, for a node that is leaving, and so can see no mark. Those callers get their time together.
+    /// The same, for a node that is leaving, and so can see no mark. [`Self::close`] has seen those that matter.
     pub fn wait_for_all(&self, inos: Vec<Ino>) {
-        let began = Instant::now();
-        for ino in inos {
-            let is_marked = self.is_marked(ino);
-            self.wait_while(ino, || !is_marked || began.elapsed() < BLIND_WAIT);
-        }
+        inos.into_iter().filter(|ino| !self.is_marked(*ino)).for_each(|ino| self.wait_for(ino));
     }
 
     /// Sees the marks of open files while that is still possible. No setter that would need one may begin from now on. It blocks.
     pub fn close(&self) {
         self.is_closed.store(true, Ordering::SeqCst);
-        let began = Instant::now();
         for ino in self.open_files.inodes() {
-            while began.elapsed() < LAST_LOOKS {
-                let is_coming = self.change(ino, |file| file.turns > 0) == Some(true);
+            loop {
+                let is_coming = self.change(ino, |file| file.unseen_turns > 0) == Some(true);
                 if self.is_marked(ino) {
                     self.wait_for(ino);
                 } else if is_coming {
@@ -272,20 +280,6 @@ impl Setters {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::SeqCst)
-    }
-
-    fn wait_while(&self, ino: Ino, is_patient: impl Fn() -> bool) {
-        let overtake = |file: &mut File| {
-            file.looks += 1;
-            file.on_its_way
-        };
-        let Some(Some(answer)) = self.change(ino, overtake) else { return };
-        let is_awaited = || is_patient() && self.change(ino, |file| file.on_its_way) == Some(Some(answer));
-        match answer.mark {
-            Some(mark) => mark.wait_until_seen(&self.entrance, ino, answer.proof == Proof::Lock, is_awaited),
-            None => _ = callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
-        }
-        self.change(ino, |file| file.on_its_way.take_if(|last| *last == answer));
     }
 
     /// Lists a reader for the warden, with the answer that may be on its way.

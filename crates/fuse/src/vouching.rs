@@ -39,14 +39,11 @@ const THREADS: Threads = Threads { priorities: [0, 0], ..Threads::NODE };
 pub struct Introduction {
     leader: String,
     hello: Hello,
-    /// For how long that leader waits at most.
-    pub absence_timeout: Duration,
 }
 
 impl Introduction {
     pub fn of(node: &Node) -> Option<Self> {
-        let absence_timeout = node.settings().absence_timeout;
-        node.introduction().map(|(leader, hello)| Self { leader, hello, absence_timeout })
+        node.introduction().map(|(leader, hello)| Self { leader, hello })
     }
 }
 

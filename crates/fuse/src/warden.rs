@@ -72,8 +72,6 @@ const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
-/// The same, for the sentinel's warden. It doesn't know for how long the leader waits, and this is the default.
-const LAST_PATIENCE: Duration = Duration::from_secs(60);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
 
@@ -467,22 +465,22 @@ fn sweep_for_good(connections: &Connections, watched: &BTreeMap<Inode, u64>) -> 
     matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
 }
 
-/// Comes just before the visible mount's abort. `is_patient` must be false if the node is there to answer requests.
+/// Comes just before the visible mount's abort. If the node `is_dead`, its requests are ours to answer.
 ///
 /// The hidden mount's comes first, since a setter may be opening a twin.
 fn make_endless_for_good(
     (connection, mut hidden_abort): (&Arc<File>, File),
     open_files: &OpenFiles,
     endless: &mut Endless,
-    is_patient: impl Fn() -> bool,
+    is_dead: bool,
 ) {
     let _ = hidden_abort.write_all(b"1");
     endless.make(connection, open_files.inodes());
-    if is_patient()
+    if is_dead
         && !open_files.with_unseen_setters().is_empty()
         && let Some(Appenders(entrance)) = Appenders::as_told()
     {
-        last_setters::wait(connection, entrance, open_files, is_patient);
+        last_setters::wait(connection, entrance, open_files);
         endless.make(connection, open_files.inodes());
     }
 }
@@ -499,13 +497,11 @@ pub fn run_last() -> io::Result<()> {
     let inodes = open_files.inodes().into_iter().map(Inode::File).chain(connections.twins());
     sweep_for_good(&connections, &inodes.map(|inode| (inode, i64::MAX as u64)).collect());
     send_copy(&outbox, &connection, Instant::default());
-    let (began, mut starved) = (RealHost::now(), hurry(&open_files.setters(), PATIENCE));
-    while !starved.is_empty() && RealHost::now() - began < LAST_PATIENCE {
+    let mut starved = hurry(&open_files.setters(), PATIENCE);
+    while !starved.is_empty() {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
-    make_endless_for_good((&connection, hidden_abort), &open_files, &mut Endless::default(), || {
-        RealHost::now() - began < LAST_PATIENCE
-    });
+    make_endless_for_good((&connection, hidden_abort), &open_files, &mut Endless::default(), true);
     let aborted = io::stdout().write_all(b"1\n");
     // That is the sentinel's pipe, which has ended.
     last_requests.fail(&connection, io::stdin().as_fd());
@@ -525,7 +521,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
         hurry(&open_files.setters(), patience)
     };
-    let (mut voucher, mut absence_timeout) = (Voucher::new(keys, open_files.clone(), port)?, Duration::ZERO);
+    let mut voucher = Voucher::new(keys, open_files.clone(), port)?;
     let appenders = Appenders::as_told();
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -594,10 +590,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                 voucher.note_lease(renewed.began());
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
-            Some(Order::Call(introduction)) => {
-                absence_timeout = introduction.absence_timeout;
-                voucher.call(introduction);
-            }
+            Some(Order::Call(introduction)) => voucher.call(introduction),
             None => {
                 is_swept = sweep_for_good(&connections, &watched);
                 break;
@@ -608,13 +601,11 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let time_left = lease.map_or(Duration::ZERO, |lease| lease.closes.saturating_sub(since_boot(began)));
     let mut starved = starved.unwrap_or_else(|| hurry_setters(time_left.clamp(PATIENCE, MOST_PATIENCE)));
     // After the abort no size can be given.
-    let may_wait = || voucher.is_awaited() && (is_swept || voucher.question().is_some());
-    while !starved.is_empty() && may_wait() && RealHost::now() - began < absence_timeout {
+    while !starved.is_empty() && (is_swept || voucher.is_awaited() && voucher.question().is_some()) {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
     let is_dead = last_requests::is_readable(death.as_fd(), Duration::ZERO);
-    let is_patient = || is_dead && voucher.is_awaited() && RealHost::now() - began < absence_timeout;
-    make_endless_for_good((&connection, hidden_abort), &open_files, &mut endless, is_patient);
+    make_endless_for_good((&connection, hidden_abort), &open_files, &mut endless, is_dead);
     voucher.take_leave();
     if is_swept {
         voucher.hang_up();

@@ -3,7 +3,7 @@
 Each case starves a thread, and exits with 1 if a read then stops short of an end that had been shown. It runs beside the cluster `D`.
 """
 
-import mmap, os, shutil, signal, sys, threading
+import contextlib, mmap, os, shutil, signal, sys, threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
@@ -123,6 +123,26 @@ def unseen_seeker(is_crowded=False):
     return last_byte.result() == b""
 
 
+def crossed_seekers():
+    """Two nodes that see nobody each seek and tag one file, and append to the other. All must go on."""
+
+    def repeat(call, file):
+        while time.time() < until:
+            call(file)
+
+    calls = lambda it: os.lseek(it, 0, os.SEEK_END), lambda it: os.setxattr(it, "user.a", b"1"), os.fstat, lambda it: os.sendfile(null, it, 0, 1)
+    write(f"{M[0]}/other", b"first"), os.mkdir("again"), os.symlink("../D", "again/D")
+    with mount_that_sees_nobody() as (one, _), contextlib.chdir("again"), mount_that_sees_nobody() as (two, _):
+        until, many, loops, null = time.time() + 3, ThreadPoolExecutor(10), [], os.open("/dev/null", os.O_WRONLY)
+        for mount, sought, appended in (one, "log", "other"), (two, "other", "log"):
+            loops += [(call, os.open(f"{mount}/{sought}", os.O_RDWR)) for call in calls]
+            loops += [(lambda it: os.write(it, b"x"), os.open(f"{mount}/{appended}", os.O_WRONLY | os.O_APPEND))]
+        ended, stuck = wait([many.submit(repeat, *loop) for loop in loops], 40)
+        assert not stuck, "the calls wait for one another"
+        [it.result() for it in ended], [os.close(file) for _, file in loops]
+    return False
+
+
 def seeker_at_a_page():
     """Its kernel has just had a larger size. By the time that it runs, a read of the file's page is waiting for the writer."""
 
@@ -149,12 +169,15 @@ def seeker_at_a_page():
     return last_byte.result() == b""
 
 
-def held_notice(delay="4"):
+def held_notice(delay="4", is_evicted=False):
     """The follower waits for a starved setter. The writer dies, and so many seconds later the leader does, or `never`."""
     behind, writer, leader = opened(M[1]), pid_of("node-0"), next(it["pid"] for it in processes() if it["leader"])
+    evict = is_evicted and subprocess.Popen("read _; shoal evict --dir D node-0", shell=True, stdin=subprocess.PIPE)
     with starved(pid_of("node-1"), chmod(M[1])):
         wait([pool.submit(append, log, b"second")], 3)
         os.kill(writer, signal.SIGKILL)
+        if evict:
+            evict.stdin.close()
         if delay != "never":
             time.sleep(int(delay)), os.kill(leader, signal.SIGKILL)
         if not wait([looking := pool.submit(os.stat, f"{M[2]}/log")], 10).done:

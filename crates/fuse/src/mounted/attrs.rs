@@ -4,6 +4,7 @@
 //! from its remains (`known`).
 
 use fuser::FileHandle;
+use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_format::inode::ACCESS_ACL;
 use shoal_node::{Attr, Error, Existing, FileType, Node, Result, SetAttr, SetTime};
@@ -50,6 +51,10 @@ impl Mounted {
         let _request = self.under_lock(ino);
         // The warden's lapses, from before the size was seen to be in.
         let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
+        let is_followed = asker.thread == 0 && !self.is_open_dir(ino);
+        if is_followed {
+            seek.follow(self.node.env(), self.target(asker, ino)).await?;
+        }
         loop {
             let attr = self.get_attr(asker, ino).await?;
             let Some(lapses) = self.warden.lapses() else {
@@ -65,7 +70,12 @@ impl Mounted {
                 continue;
             }
             let (shown, clearing) = self.before_showing(asker.thread, attr.clone()).await;
-            if shown.size == attr.size && self.warden.lapses() == Some(lapses) && seek.may_answer(attr.size) {
+            let keeping = is_followed.then(|| self.node.keep_for_seek(ino, self.needs_exclusive(&attr)));
+            let kept = OptionFuture::from(keeping).await.transpose()?;
+            let is_current =
+                shown.size == attr.size && kept.as_ref().is_none_or(|(size, _)| *size == attr.size);
+            if is_current && self.warden.lapses() == Some(lapses) && seek.may_answer(attr.size) {
+                kept.into_iter().for_each(|(_, lock)| seek.keep(lock));
                 return Ok((attr, seek, clearing));
             }
             seen = None;
@@ -82,7 +92,6 @@ impl Mounted {
         let _locked = self.locked(ino);
         let _request = self.under_lock(ino);
         if outside::is_looking(asker.thread) {
-            self.revoker.seekers.lock_was_taken(ino);
             // Its caller holds appends back until the next lease (`appenders`).
             self.lease_reported().await?;
             return self.node.stat(ino).await;
@@ -188,7 +197,7 @@ impl Mounted {
         drop_sgid: bool,
     ) -> Result<()> {
         let _locked = self.locked(ino);
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         let actor = self.actor(asker, [ino]);
         let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
         // The answer has no room for the mode that an ACL gives. An overlay copies the kernel's as soon as this call
@@ -201,7 +210,7 @@ impl Mounted {
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
         let _locked = self.locked(ino);
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         if name == NO_ATTRIBUTE && outside::is_calling(asker.thread) {
             return Err(Error::NoAttribute);
         }

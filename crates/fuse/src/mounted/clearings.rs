@@ -191,7 +191,7 @@ impl Mounted {
 
     /// After an outage every node looks at all its open files. They mustn't queue for the exclusive locks of those that they share.
     /// Otherwise a read of pages may need that lock, if only to lower the size.
-    fn needs_exclusive(&self, attr: &Attr) -> bool {
+    pub(super) fn needs_exclusive(&self, attr: &Attr) -> bool {
         !self.is_sure(0, attr)
     }
 

@@ -93,9 +93,6 @@ impl Mounted {
         flags: i32,
     ) -> Result<()> {
         let _request = self.under_lock(ino);
-        if asker.thread == 0 {
-            self.revoker.seekers.lock_was_taken(ino);
-        }
         let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let (end, lapses) = (offset + data.len() as u64, self.warden.lapses());
         if flags & libc::O_APPEND != 0 {

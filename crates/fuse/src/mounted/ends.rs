@@ -169,8 +169,14 @@ impl Mounted {
 
     /// Comes first in a request whose caller holds the inode's lock. The result must be kept while it may wait.
     pub(super) fn under_lock(&self, ino: Ino) -> Option<UnderLock<'_>> {
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         self.revoker.former_ends.under_lock(ino)
+    }
+
+    /// The inode's earlier holders have left the kernel, so the file's lock needn't stay for them.
+    pub(super) fn lock_was_taken(&self, ino: Ino) {
+        self.resizers.lock_was_taken(ino);
+        self.revoker.seekers.lock_was_taken(ino);
     }
 
     /// True from a sixteenth of a lease before it closes.
@@ -179,7 +185,7 @@ impl Mounted {
         self.node.env().now() + length * 5 / 16 > end || self.warden.lapses().is_none()
     }
 
-    fn target(&self, asker: Asker, ino: Ino) -> Target {
+    pub(super) fn target(&self, asker: Asker, ino: Ino) -> Target {
         Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread }
     }
 

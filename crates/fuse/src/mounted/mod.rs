@@ -141,7 +141,9 @@ impl Mounted {
 
     /// After a change, and before its answer.
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
-        if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
+        let is_due = self.terms.commits_each_change()
+            || self.revoker.entrance.side_door.get().is_some_and(|door| door.is_open());
+        if is_due { Box::pin(self.node.commit_now()).await } else { Ok(()) }
     }
 
     pub fn share(self) -> Arc<Self> {

@@ -213,7 +213,7 @@ impl Mounted {
 
     pub async fn link(&self, asker: Asker, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         self.node.link_as(&self.actor(asker, [dir]), ino, dir, name).await
     }
 
@@ -221,7 +221,7 @@ impl Mounted {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         let seen = self.seen(asker, (dir, name), false);
         // If in doubt, the kernel has locked one of them. To leave that one's turn would stall it for a lease.
-        seen.others().for_each(|ino| self.resizers.lock_was_taken(ino));
+        seen.others().for_each(|ino| self.lock_was_taken(ino));
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
         let unlinking =
             self.unlinkers.remove(asker.thread, seen.others(), self.node.unlink_as(&actor, dir, name));
@@ -254,7 +254,7 @@ impl Mounted {
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
-        source.others().chain(target.others()).for_each(|ino| self.resizers.lock_was_taken(ino));
+        source.others().chain(target.others()).for_each(|ino| self.lock_was_taken(ino));
         // We couldn't tell when an unseen caller has run.
         let is_moved = |seen: &Seen| asker.thread != 0 && !seen.directories().is_empty();
         let left = [(from, is_moved(&source)), (to, how == Rename::Exchange && is_moved(&target))];

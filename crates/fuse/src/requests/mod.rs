@@ -100,8 +100,6 @@ impl Requests {
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
-            let waiting = (!self.is_hidden).then(|| self.mounted.revoker.seekers.note_waiting());
-            let request = request.map(move |()| drop(waiting)).boxed();
             parked::park(request, move |request| env.spawn(lane, request));
         } else if !self.is_hidden {
             self.mounted.linger.wait(&self.mounted.node);

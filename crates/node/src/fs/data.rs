@@ -252,6 +252,19 @@ impl Node {
             self.core.wait(|state| (!state.promises.pages.has(ino, &PageUse::Clearing)).then_some(())).await;
     }
 
+    /// Gives a file's size. Until the result is dropped no other node can change it, and whatever reads it here waits for no lock.
+    pub async fn keep_for_seek(&self, ino: Ino, is_exclusive: bool) -> Result<(u64, KeptLock)> {
+        let taking = self.core.transact(Effect::Reads, |txn| {
+            let is_exclusive = is_exclusive || txn.state.promises.needs_exclusive(ino, Side::Visible);
+            let size = File::load(txn, ino, if is_exclusive { Intent::Write } else { Intent::Read })?.size;
+            txn.show_size(ino)?;
+            txn.state.signals.progress.raise();
+            let uses = [PageUse::Seeking, PageUse::Turn].map(|how| txn.state.use_pages(ino, how));
+            Ok((size, KeptLock { _uses: uses.into() }))
+        });
+        taking.await
+    }
+
     /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock
     /// that we hold is refused, since it could undo another node's write. A change in place comes this way too.
     pub fn accept_write_back(&self, ino: Ino) -> Result<WriteBack> {

@@ -278,8 +278,6 @@ fn judge(
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
-        } else if members.has_evicted(*who) {
-            "an operator has evicted it"
         } else if is_untold && silence(seat) <= settings.absence_timeout {
             // Or the next holder could show an end that a later call elsewhere would miss.
             continue;
@@ -290,7 +288,9 @@ fn judge(
             // Our table doesn't show which files to keep. After a move, each follower's hello names them.
             must_move = true;
             continue;
-        } else if members.wardens.lingers(*who, seat) && silence(seat) <= settings.absence_timeout {
+        } else if members.has_evicted(*who) {
+            "an operator has evicted it"
+        } else if members.wardens.lingers(*who, seat) {
             continue;
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"

@@ -155,6 +155,7 @@ impl Posted {
             let lingers = || {
                 matches!(self.notice, Notice::Size(_) | Notice::Lost)
                     && self.members.wardens.lingers(*who, seat)
+                    && !self.members.has_evicted(*who)
             };
             let is_lapsed = is_past(|lease| lease) && !lingers();
             if is_lapsed { &mut self.lapsed } else { &mut self.awaited }.push(*who);

@@ -5,7 +5,7 @@
 //! its node *lingers* until it says that it is done. That puts off the node's fence, and notices of larger sizes.
 //!
 //! A machine that has lost power must cost no more than a lease. One whose processes are stopped differs from it in this:
-//! its kernel acknowledges what we send. So a node lingers only while that goes on.
+//! its kernel acknowledges what we send. So a node lingers for as long as that goes on, unless an operator evicts it.
 //! A warden that exits closes its connection once its last drop has ended. It says so beforehand.
 //!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.

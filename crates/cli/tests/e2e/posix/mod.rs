@@ -227,7 +227,7 @@ scenarios! {
         a_stranger_at_a_wardens_port_gets_no_word_and_no_priority: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_read_at_the_end_of_an_endless_file_holds_up_nobody: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         an_unseen_caller_that_is_long_done_holds_up_nobody: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
-        an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=3s --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_gives_a_dead_mount_no_false_end_though_its_warden_is_killed_too: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",

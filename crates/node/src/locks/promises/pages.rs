@@ -67,6 +67,8 @@ pub enum PageUse {
     Fresh(Side),
     /// One of our own changes is being made in place. It comes with a turn.
     Changing,
+    /// An `lseek` may have yet to read the kernel's size. It comes with a turn.
+    Seeking,
 }
 
 #[derive(Default)]
@@ -245,7 +247,8 @@ impl State {
     /// The same, for one that only reads. A clearing's turn may have a shared lock.
     pub fn has_turn_to_read(&self, ino: Ino) -> bool {
         self.has_turn(ino)
-            || self.promises.pages.has(ino, &PageUse::Clearing) && self.locks.at(&Key::inode(ino)).is_some()
+            || [PageUse::Clearing, PageUse::Seeking].iter().any(|how| self.promises.pages.has(ino, how))
+                && self.locks.at(&Key::inode(ino)).is_some()
     }
 
     /// Whether a recall may be waiting for a truncation: for dirty pages, or for a turn that waits for a page.
