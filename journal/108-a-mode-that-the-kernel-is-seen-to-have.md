@@ -73,5 +73,5 @@ Further back it counted on from a milestone, and was wrong in silence.
 
 ## The other limits
 
-We went through the rest of `posix.md` and `run.md`. Each loss there comes with an error or ends the mount, and each other difference is an error, or is the platform's, but for [five that are now listed](../docs/posix.md#wrong-answers-that-remain).
+We went through the rest of `posix.md` and `run.md`. Each loss there comes with an error or ends the mount, and each other difference is an error, or is the platform's, but for [five that are now listed](../docs/known-issues.md).
 The worst is a raw `chown` on a placeholder. A placeholder would have to be something on which every call fails, and it is also the way back to the file's directory, so that would cost each new file a second descriptor. [112](112-six-small-wrong-answers.md) took them up.

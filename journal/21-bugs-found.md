@@ -328,7 +328,7 @@ The successor gives out numbers even while it waits for that node. Seed 54979584
 ## Open
 
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting.
-  [posix.md](../docs/posix.md#wrong-answers-that-remain) has this, after the other ways in which a mapping can be stale.
-- **A copy can still stop at an old end of a file** in [three narrow cases](../docs/posix.md#wrong-answers-that-remain).
+  [posix.md](../docs/known-issues.md) has this, after the other ways in which a mapping can be stale.
+- **A copy can still stop at an old end of a file** in [three narrow cases](../docs/known-issues.md).
 - **Nobody can ask for a damaged free tree to be rebuilt.** The runbook said that freeing any space would do it. In a tree of 21 pages, that held for one of the three that we damaged in turn. The other two
   stayed damaged through the deletion of 100 MiB, until we deleted the file that lay between their extents. Meanwhile the checker calls the volume damaged.

@@ -11,7 +11,7 @@ itself, libfuse's `passthrough_ll` gives it too, and no daemon could prevent it 
 | Refused | Unseen `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel's own truncation. Stores behind a fence |
 | Errors already | `ESTALE` for nameless files behind a fence, and in racing moves. `EPERM` for a new owner on a paused node. `EDEADLK` for description locks |
 | The platform's | [Nine](../docs/posix.md#limits-of-the-platform), two of them new |
-| **Neither, at first** | A late warden, three narrow false ends, and busy directories' times. [97](97-work-with-a-bound.md) and [98](98-no-false-end.md) took those up, and [this is left](../docs/posix.md#wrong-answers-that-remain) |
+| **Neither, at first** | A late warden, three narrow false ends, and busy directories' times. [97](97-work-with-a-bound.md) and [98](98-no-false-end.md) took those up, and [this is left](../docs/known-issues.md) |
 
 ## The platform's
 

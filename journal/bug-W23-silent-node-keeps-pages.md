@@ -130,3 +130,7 @@ Meanwhile it fails every request, so no call hangs, except that it lets its own 
 **Tests.** The trial `unseen-seeker-starves`, which failed before. `unseen-seeker-beside-a-waiting-call` is expected to fail.
 
 **Cost.** Such a thread holds other nodes' appends up for a minute at most.
+
+## Afterwards
+
+The time limits above [have since gone](bugs/W23-no-time-limits.md).
