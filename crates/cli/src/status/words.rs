@@ -10,6 +10,8 @@ use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Several heartbeats at the usual settings. A paused node stays connected, so that tells nothing.
 const SILENCE_S: f64 = 1.5;
+/// By default a node has been fenced by then, unless its warden is late.
+const LINGERING_S: f64 = 65.0;
 
 /// Those that a line about damage names. `shoal give-up --dry-run` has them all.
 const INODE_RANGES: usize = 4;
@@ -124,6 +126,12 @@ pub fn troubles(status: &Status) -> Vec<String> {
     if status.recovering {
         all.push("no lock is granted until every member has come back, or is fenced".into());
     }
+    let lingering =
+        status.members.iter().filter(|it| State::of(it) == State::Silent && it.silent_s > LINGERING_S);
+    all.extend(lingering.map(|member| {
+        let (name, silent) = (name(&member.name), time(member.silent_s));
+        format!("{name} has been silent for {silent}, and keeps its locks; let it run, or use `shoal evict`")
+    }));
     all.extend(silent_disks(status));
     if status.backlog.refuses_searches {
         all.push("searches are refused until compaction catches up".into());
