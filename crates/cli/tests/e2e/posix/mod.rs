@@ -95,6 +95,8 @@ scenarios! {
         a_working_directory_that_was_removed_during_a_pause_has_no_path: "--nodes 2 --servers 1",
         a_working_directory_on_a_users_mount_follows_renames_and_removals: "--nodes 2 --servers 1",
         nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
+        a_rename_waits_for_a_kernel_in_which_a_starved_caller_has_locked_the_parent: "--nodes 2 --servers 1",
+        a_name_comes_back_however_late_an_unseen_caller_drops_it: "--nodes 2 --servers 1",
         deep_moves_make_no_loop: "--nodes 2 --servers 1",
     }
     programs {
@@ -162,6 +164,8 @@ scenarios! {
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
+        only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
+        a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
         asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
         one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
         two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",
