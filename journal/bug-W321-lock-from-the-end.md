@@ -19,7 +19,7 @@
 
 So the size is now 0x40b6d3a500000000, which no program chooses, and an unseen range near it is moved. Its lower half is still 0, which is what `FIONREAD` shows.
 
-Through a descriptor that only appends, a 32-bit program's call is now read like any other. One that can't be read, as when the descriptor has been passed out of the node's PID namespace, gets `ENOLCK` if the kernel's size is stale, and the kernel is set right.
+Through a descriptor that only appends, a 32-bit program's call is now read like any other. One that can't be read, as when the descriptor has been passed out of the node's PID namespace, gets `ENOLCK` once the node has been without the file's lock. At first we refused only if the kernel's size was found stale, but a `stat` can set that right between the call and our look.
 We had called that case the platform's, and an independent check showed that this error breaks no lock on a whole file, which is spared.
 
 **What is left** is K321: an unseen range that begins over 64 GiB beyond the end during an outage, or means an offset that near to the odd size after one, as one hash in 67 million does.

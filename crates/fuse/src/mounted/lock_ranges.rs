@@ -3,8 +3,8 @@
 //! The kernel works its range out from the size that it has, without asking. That size is stale if the file is open only
 //! for appending, and [`ENDLESS`] after a time without a lease. It keeps no record of the lock, so we may choose another range.
 //!
-//! The request doesn't say whether it counts from the end. If we can't see its call either, and the size is stale, it is
-//! refused, and the kernel is set right.
+//! The request doesn't say whether it counts from the end. If we can't see its call either, and the size may have been
+//! stale, it is refused. To look at the kernel's size wouldn't do, since any `stat` can set that right meanwhile.
 
 use std::ops::Range;
 
@@ -15,7 +15,6 @@ use super::Mounted;
 use super::opens::needs_no_size;
 use crate::callers::{self, LockRange};
 use crate::open_files::ENDLESS;
-use crate::reach::Target;
 
 /// Just past the last byte that can be locked.
 const LIMIT: i128 = i64::MAX as i128 + 1;
@@ -37,13 +36,7 @@ impl Mounted {
         };
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
         let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else {
-            let target = Target { ino: lock.owner.ino, entrance: self.revoker.entrance.clone(), thread };
-            let is_stale = move || target.kept_size() != Some(size);
-            if needs_no_size(by)
-                && self.node.has_shared(lock.owner.ino)
-                && self.node.env().blocking(is_stale).await
-            {
-                Box::pin(self.node.restore_size(lock.owner.ino)).await;
+            if needs_no_size(by) && self.node.has_shared(lock.owner.ino) {
                 return Err(Error::LockInDoubt);
             }
             return Ok(lock);
