@@ -14,6 +14,6 @@ from ._mount import Mount
 from ._native import QueryError, Search, __version__
 from ._node import Node
 from ._values import Tags, Value
-from ._volume import Volume
+from ._volume import Snapshot, Volume
 
-__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Tags", "Value", "Volume", "__version__"]
+__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Tags", "Value", "Volume", "__version__"]

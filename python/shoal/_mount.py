@@ -9,12 +9,17 @@ import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from . import _native
 from ._values import Tags
 from ._volume import AnyPath, Volume
 
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
 _PREFIX = "user.tag."
+_ROOT_INODE = 1
 
 
 class _Directory:
@@ -127,6 +132,16 @@ class Mount(Volume[Path]):
         with self._at(path) as place:
             self._check_leads_here(os.path.dirname(place), place)
             os.unlink(place)
+
+    def open_snapshot(self, name: str) -> Self:
+        if all(snapshot.name != name for snapshot in self.snapshots()):
+            raise FileNotFoundError(errno.ENOENT, "there is no such snapshot", name)
+        root = self.root
+        for top in root, *root.parents:
+            status = top.stat()
+            if (status.st_dev, status.st_ino) == (self._device, _ROOT_INODE):
+                return type(self)(top / ".snapshots" / name / root.relative_to(top))
+        raise OSError(errno.ENOENT, "the volume's root, which has `.snapshots`, isn't mounted above this directory", str(root))
 
     def sync(self) -> None:
         top = self._hold()

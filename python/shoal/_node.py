@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import multiprocessing.util
 import os
 import socket
@@ -10,11 +11,15 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
+from typing import TYPE_CHECKING
 
 from ._contents import load
 from ._native import Index, Library
 from ._values import Tags
 from ._volume import AnyPath, Files, Volume, skipping_existing
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
 
 #: How many seconds a node that was never closed may hold up the exit. A failover takes less.
 _LAST_SYNC = 10
@@ -26,6 +31,8 @@ class Node(Volume[PurePosixPath]):
     This needs the cluster's keys, and so checks no permissions. Symbolic links are not followed.
     `shoal status` lists it as `name`.
     """
+
+    _member: Node | None = None
 
     def __init__(self, config: AnyPath, *, name: str | None = None, timeout: float | None = 30) -> None:
         self.config = Path(config)
@@ -60,6 +67,12 @@ class Node(Volume[PurePosixPath]):
 
     def remove(self, path: AnyPath) -> None:
         self._library.remove(os.fspath(path))
+
+    def open_snapshot(self, name: str) -> Self:
+        view = copy.copy(self)
+        # We are kept, since only a member hears of the snapshot's deletion.
+        view._library, view._member = self._library.open_snapshot(name), self
+        return view
 
     def sync(self) -> None:
         self._library.sync()

@@ -6,9 +6,11 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
+from datetime import datetime
 from pathlib import PurePath
-from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Generic, NamedTuple, TypeAlias, TypeVar
 
+from . import _native
 from ._contents import Contents, load
 from ._native import Index, Search, tag_name, xattrs
 from ._values import Tags
@@ -24,6 +26,15 @@ P = TypeVar("P", bound=PurePath)
 def skipping_existing(skips: bool) -> AbstractContextManager[None]:
     """Goes around a write. Asking first isn't enough, since somebody else can take the name meanwhile."""
     return suppress(FileExistsError) if skips else nullcontext()
+
+
+class Snapshot(NamedTuple):
+    """One of a volume's snapshots."""
+
+    name: str
+    created: datetime
+    #: What deleting it gives back, once no earlier snapshot is left.
+    held_bytes: int
 
 
 class Volume(ABC, Generic[P]):
@@ -100,6 +111,22 @@ class Volume(ABC, Generic[P]):
     @abstractmethod
     def remove(self, path: AnyPath) -> None:
         """Deletes a file."""
+
+    def create_snapshot(self, name: str) -> None:
+        """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""
+        _native.create_snapshot(self._index(), name)
+
+    def snapshots(self) -> list[Snapshot]:
+        """The volume's snapshots, oldest first."""
+        return [Snapshot(*fields) for fields in _native.snapshots(self._index())]
+
+    def delete_snapshot(self, name: str) -> None:
+        """Frees the space that no other snapshot uses. Through a mount, only root may."""
+        _native.delete_snapshot(self._index(), name)
+
+    @abstractmethod
+    def open_snapshot(self, name: str) -> Self:
+        """The same directory as it was in a snapshot, to read and to search."""
 
     @abstractmethod
     def sync(self) -> None:

@@ -11,6 +11,7 @@ mod fork;
 mod joined;
 mod library;
 mod search;
+mod snapshots;
 mod text;
 mod wait;
 
@@ -26,6 +27,7 @@ mod _native {
         errors::QueryError,
         library::Library,
         search::{Index, Search},
+        snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
     };
 

@@ -49,6 +49,11 @@ impl Drop for Library {
 }
 
 impl Library {
+    fn of(joined: Joined) -> Self {
+        OPEN.lock().unwrap().push(fork::generation());
+        Self { life: Unforked::new(Mutex::new(Life::Open(Arc::new(joined)))) }
+    }
+
     fn joined(&self) -> PyResult<Arc<Joined>> {
         match &*self.life.get()?.lock().unwrap() {
             Life::Open(joined) => Ok(joined.clone()),
@@ -119,9 +124,7 @@ impl Library {
         let limit = (Deadline::after(timeout), "no leader answers; check that a `shoal server` is running");
         let (node, noting) =
             in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
-        OPEN.lock().unwrap().push(fork::generation());
-        let joined = Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 };
-        Ok(Self { life: Unforked::new(Mutex::new(Life::Open(Arc::new(joined)))) })
+        Ok(Self::of(Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 }))
     }
 
     /// For contents of at most a [`PIECE`].
@@ -218,6 +221,14 @@ impl Library {
 
     fn index(&self) -> PyResult<Index> {
         Ok(Index(Way::Node(self.joined()?.node.clone())))
+    }
+
+    fn open_snapshot(&self, py: Python, name: String) -> PyResult<Self> {
+        let Joined { ref node, owner, umask, .. } = *self.joined()?;
+        let live = node.clone();
+        let opening = async move { live.open_snapshot(live.find_snapshot(&name).await?).await };
+        let node = finish(py, node.env(), opening)?.map_err(|error| os_error(error, None))?;
+        Ok(Self::of(Joined { node, noting: None, owner, umask }))
     }
 
     fn sync(&self, py: Python) -> PyResult<()> {

@@ -35,7 +35,7 @@ pub enum Way {
     Node(Node),
 }
 
-fn path_to(dir: &File) -> PathBuf {
+pub fn path_to(dir: &File) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_raw_fd()).into()
 }
 

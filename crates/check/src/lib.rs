@@ -20,6 +20,7 @@ mod orphans;
 mod pass;
 mod reads;
 mod report;
+mod snapshots;
 mod space;
 mod state;
 mod tally;
@@ -40,7 +41,7 @@ pub use in_use::in_use;
 pub use pass::Progress;
 pub use report::{Damage, Problem, Report};
 
-/// What bounds the checker's memory. None of them changes whether a volume is found clean.
+/// What bounds the checker's memory and time. Only the last can change whether a volume is found clean.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Jobs that run side by side. Each takes a window, 4 MiB of sums and up to 16 MiB of reads.
@@ -53,6 +54,8 @@ pub struct Limits {
     pub naming_bytes: u64,
     /// The most problems listed of each kind, so that a flood of one kind hides no other.
     pub listed: usize,
+    /// Each snapshot is checked as the volume is, which takes as long again. Otherwise only its image and its space are.
+    pub reads_snapshots: bool,
 }
 
 impl Default for Limits {
@@ -63,6 +66,7 @@ impl Default for Limits {
             cache_bytes: 512 << 20,
             naming_bytes: 256 << 20,
             listed: 50,
+            reads_snapshots: false,
         }
     }
 }
@@ -109,11 +113,29 @@ pub async fn check_with(
     }
     let mut problems = Problems::new(limits.listed);
     state::check(&volume, &recovered, &mut problems);
-    let (state, limits, progress) = (recovered.state, limits.clone(), progress.clone());
-    let volume = volume.metered(&progress.1);
-    let subject = Arc::new(Subject { env: env.clone(), volume, state, limits, progress });
-    let catalog = &subject.state.catalog;
+    let (volume, snapshots) = (volume.metered(&progress.1), recovered.state.snapshots());
+    let subject = |state| {
+        let (env, volume, limits, progress) = (env.clone(), volume.clone(), limits.clone(), progress.clone());
+        Arc::new(Subject { env, volume, state, limits, progress })
+    };
+    let mut unlisted = 0;
+    for snapshot in Vec::from_iter(snapshots.live()) {
+        let image = snapshots::image(&volume, snapshot, &mut problems).await?;
+        if let Some(state) = image.filter(|_| limits.reads_snapshots) {
+            let report = check_state(subject(state), Problems::new(limits.listed)).await?;
+            for Problem { kind, what } in report.problems {
+                problems.add(kind, format_args!("in snapshot {:?}: {what}", snapshot.name));
+            }
+            unlisted += report.unlisted;
+        }
+    }
+    let report = check_state(subject(recovered.state), problems).await?;
+    Ok(Report { unlisted: report.unlisted + unlisted, ..report })
+}
 
+/// The volume's own state, or a snapshot's image.
+async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Report> {
+    let (catalog, snapshots) = (&subject.state.catalog, subject.state.snapshots());
     let first = subject.pass(Balance::sums(&catalog.ledgers)).await?;
     problems.absorb(first.problems);
     state::compare(&subject.state, &first.totals, &mut problems);
@@ -137,6 +159,8 @@ pub async fn check_with(
         metadata_bytes: first.totals.main_tree_bytes + run_bytes,
         index_bytes: segments.map(|segment| segment.space.bytes()).sum(),
         data_bytes: first.totals.data_bytes,
+        snapshots: snapshots.live().count() as u64,
+        snapshot_bytes: snapshots.all.iter().fold(0, |sum, it| sum.saturating_add(it.held_bytes())),
         problems,
         unlisted,
     })

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use shoal_disk::{Meter, Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::record::Run;
+use shoal_format::snapshot::Snapshot;
 use shoal_format::state::State;
 use shoal_format::wire::Cost;
 use shoal_format::{CommitNo, Ino};
@@ -18,7 +19,7 @@ use shoal_format::{CommitNo, Ino};
 use crate::balance::Balance;
 use crate::report::Problems;
 use crate::tally::Tally;
-use crate::{Limits, files, index, items, space};
+use crate::{Limits, files, index, items, snapshots, space};
 
 /// Enough that descending to a job's first item costs nothing beside the job.
 const INODES_PER_JOB: u64 = 32 << 10;
@@ -58,6 +59,7 @@ pub struct Subject {
 
 enum Job {
     Space,
+    Snapshot(Box<Snapshot>),
     /// By its shard's place.
     Middle(usize),
     Items(Range<Ino>),
@@ -107,6 +109,7 @@ impl Subject {
         // Nothing tells how large the free tree is.
         jobs.insert(0, (Job::Space, 1));
         jobs.extend((0..catalog.main.shards.len()).map(|at| (Job::Middle(at), 1)));
+        jobs.extend(self.state.snapshots().all.into_iter().map(|it| (Job::Snapshot(it.into()), 1)));
         jobs
     }
 
@@ -114,6 +117,7 @@ impl Subject {
         let catalog = &self.state.catalog;
         match *job {
             Job::Space => space::check(self, tally).await,
+            Job::Snapshot(ref snapshot) => snapshots::claim(self, snapshot, tally).await,
             Job::Middle(at) => items::check_middle(self, &catalog.main.shards[at], tally).await,
             Job::Items(ref inos) => files::check(self, inos.clone(), tally).await,
             Job::Run(number, ref run) => items::check_run(self, number, run, tally).await,

@@ -19,6 +19,11 @@ pub struct Report {
     pub index_bytes: u64,
     /// File data, less what lives in inodes.
     pub data_bytes: u64,
+    #[serde(default)]
+    pub snapshots: u64,
+    /// What only they use.
+    #[serde(default)]
+    pub snapshot_bytes: u64,
     /// In the order of [`Damage`], which puts causes before their effects.
     pub problems: Vec<Problem>,
     /// Problems that were found, but left out because many of their kind are listed.

@@ -10,7 +10,7 @@ use std::fmt;
 
 use shoal_disk::{Caching, Result};
 use shoal_format::limits::SECTOR;
-use shoal_format::{CommitNo, DiskAddr, Extent, ExtentSet, Incarnation, Ino, free};
+use shoal_format::{CommitNo, DiskAddr, Extent, ExtentSet, Incarnation, Ino, SnapshotId, free};
 
 use crate::Limits;
 use crate::balance::Fact;
@@ -39,6 +39,8 @@ pub enum Owner {
     Run(CommitNo),
     SortedFile(CommitNo, CommitNo),
     File(Ino),
+    /// Its image, its held tree, or what that lists.
+    Snapshot(SnapshotId),
 }
 
 impl Owner {
@@ -62,6 +64,7 @@ impl fmt::Display for Owner {
             Owner::Run(number) => write!(f, "the run of commit {number}"),
             Owner::SortedFile(first, last) => write!(f, "the sorted file of commits {first} to {last}"),
             Owner::File(ino) => write!(f, "inode {ino}"),
+            Owner::Snapshot(id) => write!(f, "snapshot number {id}"),
         }
     }
 }

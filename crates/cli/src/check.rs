@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use shoal_check::Report;
+use shoal_check::{Limits, Report};
 use shoal_cluster::Bar;
 use shoal_cluster::state_dir::default_state_dir;
 use shoal_format::witness::Role;
@@ -25,6 +25,9 @@ pub struct Check {
     /// Where this machine's server keeps its notes, which give an old disk away [default: as for `shoal server`]
     #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
     state_dir: Option<PathBuf>,
+    /// Also read each snapshot whole, which takes as long again for each. Their space is always checked
+    #[arg(long)]
+    snapshots: bool,
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -35,9 +38,10 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let state_dir =
             self.state_dir.clone().or_else(|| default_state_dir(Role::Server)).unwrap_or_default();
+        let limits = Limits { reads_snapshots: self.snapshots, ..Limits::default() };
         let report = Bar::checking(|progress| match &self.dir {
-            Some(dir) => shoal_cluster::check_with_added(dir, &self.reach.stores, progress),
-            None => self.reach.config().and_then(|config| config.check(&state_dir, progress)),
+            Some(dir) => shoal_cluster::check_with_added(dir, &self.reach.stores, &limits, progress),
+            None => self.reach.config().and_then(|config| config.check(&state_dir, &limits, progress)),
         });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report)?) };
@@ -58,6 +62,9 @@ fn describe(report: &Report) -> Result<String> {
     let [data, metadata, index] =
         [report.data_bytes, report.metadata_bytes, report.index_bytes].map(ByteSize);
     writeln!(text, "{data} of data, {metadata} of metadata, {index} of index")?;
+    if report.snapshots > 0 {
+        writeln!(text, "{} snapshots, which hold {}", report.snapshots, ByteSize(report.snapshot_bytes))?;
+    }
     if report.is_clean() {
         text.push_str("The volume is clean.\n");
     }

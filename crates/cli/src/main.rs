@@ -23,6 +23,7 @@ mod reach;
 mod run;
 mod search;
 mod server;
+mod snapshot;
 mod status;
 mod store;
 mod tag;
@@ -86,6 +87,9 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
+    /// Make, list or delete snapshots of the whole volume
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
     /// Watch all that live, with rates
@@ -146,6 +150,7 @@ impl Command {
             Command::Search(search) => search.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Snapshot(snapshot) => snapshot.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),

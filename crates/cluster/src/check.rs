@@ -21,11 +21,16 @@ pub fn check(dir: &Path) -> Result<Report> {
 }
 
 pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
-    check_with_added(dir, &[], progress)
+    check_with_added(dir, &[], &Limits::default(), progress)
 }
 
 /// `added` names added disks, as for `shoal up`.
-pub fn check_with_added(dir: &Path, added: &[String], progress: &Progress) -> Result<Report> {
+pub fn check_with_added(
+    dir: &Path,
+    added: &[String],
+    limits: &Limits,
+    progress: &Progress,
+) -> Result<Report> {
     let cluster = Cluster::open(dir)?;
     cluster.ensure_formatted()?;
     ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
@@ -35,7 +40,7 @@ pub fn check_with_added(dir: &Path, added: &[String], progress: &Progress) -> Re
     if cluster.has_outside_disks() {
         let mut access = cluster.access.clone();
         access.stores.extend_from_slice(added);
-        return access.check(&cluster.dir.join("seen"), progress);
+        return access.check(&cluster.dir.join("seen"), limits, progress);
     }
     // Only a disk that was added needs them, and its store will say so.
     let keys = cluster.access.keys.as_deref().and_then(|keys| Keys::load(keys).ok());
@@ -56,7 +61,7 @@ pub fn check_with_added(dir: &Path, added: &[String], progress: &Progress) -> Re
         // Before the check, which holds the journal to what the notes say.
         let by_servers = objection(&env, witness::Role::Server, &cluster.dir.join("seen"), &*first).await;
         let by_store = objection(&env, witness::Role::Store, &cluster.dir.join("stores-seen"), &*first).await;
-        let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
+        let report = shoal_check::check_with(&env, &devices, limits, progress).await?;
         Ok(with_verdict_of_notes(report, by_servers.or(by_store)))
     })
 }
@@ -121,7 +126,7 @@ impl Config {
     /// Runs the checker on disks that are being served, if no server leads them. `state_dir` has this machine's servers' notes, if any.
     ///
     /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
-    pub fn check(&self, state_dir: &Path, progress: &Progress) -> Result<Report> {
+    pub fn check(&self, state_dir: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
         const IN_USE: &str = "the volume is in use; stop its servers first";
         let (env, devices) = self.connect(Threads::whole_machine())?;
         block_on(async {
@@ -141,7 +146,7 @@ impl Config {
                 by_notes = objection(&env, witness::Role::Server, state_dir, &*disk).await;
                 by_notes = by_notes.or(objection_on_the_spot(&first).await);
             }
-            let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
+            let report = shoal_check::check_with(&env, &devices, limits, progress).await;
             ensure!(leads().await? == before, IN_USE);
             Ok(with_verdict_of_notes(report?, by_notes))
         })

@@ -13,6 +13,7 @@ use shoal_format::features::{self, Features};
 use shoal_format::journal::{self, Batch, HORIZON_OFFSETS, Horizon, JournalPos, Tail};
 use shoal_format::limits::{FORMAT_VERSION, SECTOR};
 use shoal_format::record::Record;
+use shoal_format::snapshot::{Snapshot, Snapshots};
 use shoal_format::state::State;
 use shoal_format::superblock::{
     self, CheckpointIndex, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
@@ -161,7 +162,10 @@ async fn recover_up_to(
             }
             (state, copies)
         }
-        None => futures::try_join!(read_checkpoint(volume, &superblock, format, &mut bad_copies), reading)?,
+        None => futures::try_join!(
+            read_checkpoint(volume, superblock.checkpoint, format, &mut bad_copies),
+            reading
+        )?,
     };
     let (mut pos, mut half_written, mut progress) = (start, None, Vec::new());
     loop {
@@ -297,9 +301,22 @@ async fn read_superblock(
     Ok((newest, superblock::version_of(sector).expect("it was unsealed")))
 }
 
+/// The state that a snapshot was made of, and any damaged copies of its blocks.
+pub async fn read_image(volume: &Volume, snapshot: &Snapshot) -> Result<(State, Vec<String>)> {
+    let mut bad_copies = Vec::new();
+    match read_checkpoint(volume, snapshot.image, FORMAT_VERSION, &mut bad_copies).await {
+        Ok(state) if state.catalog.main.is_sound() => Ok((state, bad_copies)),
+        Ok(_) | Err(Error::Volume(_) | Error::Malformed(_)) => Err(Error::Volume(format!(
+            "the image of snapshot {:?} is damaged; delete that snapshot",
+            snapshot.name
+        ))),
+        Err(error) => Err(error),
+    }
+}
+
 async fn read_checkpoint(
     volume: &Volume,
-    superblock: &Superblock,
+    top: [Ptr; 2],
     format: u32,
     bad_copies: &mut Vec<String>,
 ) -> Result<State> {
@@ -307,7 +324,7 @@ async fn read_checkpoint(
         bad_copies.extend(bad.map(|ptr| format!("the checkpoint block at {ptr:?}")));
         contents
     };
-    let mut bytes = note(read_twins(volume, superblock.checkpoint).await?).to_vec();
+    let mut bytes = note(read_twins(volume, top).await?).to_vec();
     loop {
         let CheckpointIndex { blocks, is_of_index } = CheckpointIndex::decode(&bytes)?;
         let blocks = try_join_all(blocks.into_iter().map(|twins| read_twins(volume, twins))).await?;
@@ -319,7 +336,9 @@ async fn read_checkpoint(
     if format < FORMAT_VERSION {
         return Ok(shoal_upgrade::read_checkpoint(&bytes)?);
     }
-    codec::decode_front::<Features>(&bytes, "checkpoint")?.0.check_known()?;
+    let (features, _) = codec::decode_front::<Features>(&bytes, "checkpoint")?;
+    features.check_known()?;
+    features.state::<Snapshots>(features::SNAPSHOTS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)
 }
 

@@ -127,6 +127,14 @@ pub enum Mark {
     IndexFrozen,
     IndexRebuilt,
     FreeTreeRebuilt,
+    SnapshotMade,
+    /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
+    SnapshotBytesHeld,
+    SnapshotBytesHandedDown,
+    SnapshotBytesReleased,
+    /// A snapshot's map was damaged, or its held tree.
+    SnapshotScanned,
+    HeldTreeDropped,
     CompactionSlice,
     CompactionResumed,
     IndexPurged,

@@ -7,6 +7,8 @@
 //!               └──→ in use (the server's own blocks)
 //! ```
 //!
+//! [Snapshots](crate::snapshot) take resting space aside, and give it back.
+//!
 //! [`Accounts::apply`] is where a record's space is judged. It changes nothing if it refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::INODE_GROUP;
 use crate::record::{Commit, Record, Refusal, Settlement, Turnover, require};
+use crate::snapshot::Step;
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Ptr, Slot};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -169,6 +172,17 @@ impl Accounts {
             | Record::SegmentCut { space, .. }
             | Record::Reindexed { space, .. } => self.turn_over(space)?,
             Record::Settled(settlement) => self.settle(settlement)?,
+            Record::Snapshots(Step::Made(snapshot)) => {
+                self.turn_over(&Turnover::from_pool(snapshot.image_space.clone(), ExtentSet::default()))?
+            }
+            Record::Snapshots(Step::Held { held, released, space, .. }) => {
+                all_within(held, &self.resting, "resting space")?;
+                self.all_in_use(released)?;
+                self.turn_over(space)?;
+                self.resting.remove_all(held);
+                self.resting.insert_all(released);
+            }
+            Record::Snapshots(Step::Deleted(_) | Step::Unlisted(_) | Step::Relisted) => {}
             Record::CheckpointResized { area, space } => {
                 let old =
                     self.checkpoint_areas.get(*area).ok_or(Refusal("no such checkpoint area".into()))?;

@@ -105,6 +105,12 @@ impl ExtentSet {
         self.ranges.overlapping(start..end).map(move |r| Extent::of(&(r.start.max(start)..r.end.min(end))))
     }
 
+    /// What is in both. It goes through `self`, which had better be the smaller.
+    #[must_use]
+    pub fn shared_with(&self, other: &ExtentSet) -> ExtentSet {
+        self.iter().flat_map(|extent| other.within(extent)).collect()
+    }
+
     /// Adds `extent`, whether or not some of it is there already.
     pub fn insert(&mut self, extent: Extent) {
         if extent.len > 0 {

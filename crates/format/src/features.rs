@@ -7,15 +7,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::{Malformed, codec};
 
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
 pub const RESERVE: &str = "reserve";
 /// No item needs more than a sector: see [`crate::pieces`] and [`Inode::is_long`](crate::inode::Inode::is_long).
 pub const SHORT_ITEMS: &str = "short_items";
+/// The volume has had a [snapshot](crate::snapshot).
+pub const SNAPSHOTS: &str = "snapshots";
 
-/// All that this program knows. A new volume has them all.
-const KNOWN: [&str; 2] = [RESERVE, SHORT_ITEMS];
+/// All that this program knows.
+const KNOWN: [&str; 3] = [RESERVE, SHORT_ITEMS, SNAPSHOTS];
 
 /// Those that are on, by name, each with its own part of the volume's state.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +36,7 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 
 impl Features {
     pub fn of_new_volume() -> Self {
-        Self(KNOWN.map(|name| (name.into(), Bytes::new())).into())
+        Self([RESERVE, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -44,6 +49,16 @@ impl Features {
 
     pub fn turn_on(&mut self, name: &str) {
         self.0.entry(name.into()).or_default();
+    }
+
+    /// A feature's part of the state. It is the default until it has been set.
+    pub fn state<T: DeserializeOwned + Default>(&self, name: &'static str) -> Result<T, Malformed> {
+        let bytes = self.0.get(name).filter(|bytes| !bytes.is_empty());
+        bytes.map_or_else(|| Ok(T::default()), |bytes| codec::decode(bytes, name))
+    }
+
+    pub(crate) fn set_state(&mut self, name: &str, state: &impl Serialize) {
+        self.0.insert(name.into(), codec::encode(state).into());
     }
 
     pub fn check_known(&self) -> Result<(), UnknownFeature> {

@@ -50,6 +50,10 @@ number! {
     /// A small number that no two open incarnations share, and that later ones reuse.
     Slot(u32)
 }
+number! {
+    /// Later snapshots have higher ones, and none has 0. Never reused.
+    SnapshotId(u64)
+}
 
 impl Ino {
     /// Not a file: its keys hold what belongs to the volume as a whole.

@@ -12,6 +12,7 @@ use crate::accounts::SpaceUse;
 use crate::catalog::{Position, Segment};
 use crate::limits::MAX_KEY;
 use crate::shard::Shard;
+use crate::snapshot::Step;
 use crate::state::ListedDisk;
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr, TreeVersion};
 
@@ -142,6 +143,8 @@ pub enum Record {
     },
     /// An entry of the table of disks is made, or replaced.
     DiskListed(ListedDisk),
+    /// The snapshots change, or the space that they hold.
+    Snapshots(Step),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.
@@ -149,7 +152,7 @@ pub enum Record {
 pub enum Retired {}
 
 impl Record {
-    /// The space that this record lists, and that starts to rest with it.
+    /// The space that this record lists, and that starts to rest with it, but for what snapshots release.
     pub fn freed(&self) -> Option<&ExtentSet> {
         match self {
             Record::Reclaimed { space, .. } | Record::SpaceReturned { space, .. } => Some(space),
@@ -159,6 +162,7 @@ impl Record {
             | Record::Reindexed { space, .. }
             | Record::SegmentCut { space, .. }
             | Record::CheckpointResized { space, .. }
+            | Record::Snapshots(Step::Held { space, .. })
             | Record::Settled(Settlement { space, .. }) => Some(&space.freed),
             _ => None,
         }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
+use crate::snapshot::Schedule;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -203,6 +204,12 @@ settings! {
     pool_bytes: u64 = 2048 * MIB,
     /// The extents that the server keeps at hand, at most. It keeps its large ones all the same.
     pool_extents: u64 = 64 * KIB,
+
+    /// The snapshots that the leader makes by itself, and how many it keeps: `hourly:24,daily:30`.
+    ///
+    /// Off by default. It gains a way to undo a deletion. It is off because deleted files then keep their space for as long
+    /// as the schedule says. Turn it on, on every server, if the volume has room for that. See journal/decisions/snapshots.md.
+    snapshot_schedule: Schedule = Schedule::default(),
 
     /// For fault tests only: what this server does wrong, on purpose, while it helps another.
     ///

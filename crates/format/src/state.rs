@@ -10,6 +10,7 @@ use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
 use crate::record::{Record, Refusal, require};
+use crate::snapshot::Snapshots;
 use crate::superblock::Label;
 use crate::{ExtentSet, Incarnation, Ino};
 
@@ -61,6 +62,10 @@ impl State {
         }
     }
 
+    pub fn snapshots(&self) -> Snapshots {
+        self.features.state(features::SNAPSHOTS).expect("it is checked as a checkpoint is read")
+    }
+
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
     pub fn apply(&mut self, record: &Record) -> Result<ExtentSet, Refusal> {
         if let Record::Merged { merge, .. } = record {
@@ -75,12 +80,18 @@ impl State {
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
+        let mut snapshots = None;
+        if let Record::Snapshots(step) = record {
+            require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");
+            snapshots = Some(self.snapshots().after(step)?);
+        }
         let mut effect = self.catalog.judge(record)?;
         let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
         self.accounts.all_in_use(&runs)?;
         self.accounts.apply(record)?;
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
+        snapshots.inspect(|snapshots| self.features.set_state(features::SNAPSHOTS, snapshots));
         match record {
             Record::FeatureOn { name } => self.features.turn_on(name),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),

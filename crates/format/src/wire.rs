@@ -20,6 +20,7 @@ use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
 use crate::record::{Commit, Refusal};
 use crate::reservation::{Progress, Written};
 use crate::shard::{self, Shard, TreeUpdate};
+use crate::snapshot::{self, Snapshot};
 use crate::spread::LockMap;
 use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
@@ -305,6 +306,10 @@ pub enum Notice {
     Wanted(Use),
     /// A question, for the same nodes. One heeds it if it would heed a [`Notice::Size`].
     Growing,
+    /// A snapshot is about to be made. Every node commits, and then answers. If it `is_binding`, a silent one that may have changes is fenced.
+    Commit { is_binding: bool },
+    /// A snapshot has been made or deleted. For every node.
+    Snapshots,
 }
 
 /// A file can't have both at once.
@@ -316,7 +321,10 @@ pub enum Use {
 
 impl Notice {
     pub fn is_for_all(&self) -> bool {
-        matches!(self, Notice::Owner | Notice::Moved | Notice::Lost)
+        matches!(
+            self,
+            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots
+        )
     }
 }
 
@@ -464,6 +472,8 @@ pub enum Call {
     FreeSpace { bytes: u64 },
     /// These items have been shortened, and that is committed. [`Reply::Keys`] of the next.
     LongItems { done: Vec<Key> },
+    /// [`Reply::SnapshotList`].
+    ManageSnapshots(snapshot::Request),
 }
 
 impl Call {
@@ -588,6 +598,8 @@ pub enum Reply {
     /// One for each file. It is 0 if that is gone, or can't be read.
     Sizes(Vec<u64>),
     Keys(Vec<Key>),
+    /// Oldest first.
+    SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
 }
 
 impl Reply {

@@ -5,6 +5,8 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, Existing, FileType, New, Owner, Rename, SetTime, Whence};
 use shoal_ring::BEST_IO_SIZE;
 
+use crate::owners::Asker;
+
 const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
     (FileType::Regular, fuser::FileType::RegularFile),
     (FileType::Directory, fuser::FileType::Directory),
@@ -92,6 +94,13 @@ pub fn existing(flags: XattrFlags) -> Existing {
         _ if flags.contains(XattrFlags::XATTR_REPLACE) => Existing::Required,
         _ => Existing::Either,
     }
+}
+
+/// Those that `asker` may see, each ending in NUL.
+pub fn xattr_names(names: &[Vec<u8>], asker: Asker) -> Vec<u8> {
+    let visible =
+        names.iter().filter(|name| !name.starts_with(b"trusted.") || asker.may_see_trusted_attributes());
+    visible.flat_map(|name| name.iter().chain(&[0])).copied().collect()
 }
 
 pub fn whence(whence: fuser::Whence) -> Whence {

@@ -66,6 +66,7 @@ mod sentinel;
 mod setters;
 mod shares;
 mod sightings;
+mod snapshots;
 mod staggered;
 mod submissions;
 mod sure_size;
@@ -103,6 +104,7 @@ use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
 use crate::rings::Rings;
 pub use crate::sentinel::abort_if_abandoned;
+pub use crate::snapshots::{create_snapshot, delete_snapshot, snapshots};
 use crate::warden::Warden;
 pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 
@@ -164,7 +166,7 @@ impl Mount {
         let mounted =
             Mounted::new(node.clone(), revoker.clone(), warden.clone(), linger.clone(), rings.clone(), terms);
         let requests = Requests::new(mounted);
-        let session = serve(requests.clone(), connection)?;
+        let session = serve(snapshots::Router::new(requests.clone()), connection)?;
         requests.offer_mappings(session.as_fd());
         revoker.start(&session)?;
         linger.start(session.as_fd())?;

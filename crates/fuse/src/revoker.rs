@@ -29,7 +29,6 @@ use crate::open_files::OpenFiles;
 use crate::page_readers::PageReaders;
 use crate::pages::Twins;
 use crate::reach::Target;
-use crate::requests::Requests;
 use crate::seekers::Seekers;
 use crate::setters::{LAST_LOOKS, Setters};
 use crate::staggered::Staggered;
@@ -82,7 +81,7 @@ impl Revoker {
         })
     }
 
-    pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {
+    pub fn start(&self, session: &Session<impl fuser::Filesystem>) -> io::Result<()> {
         *self.connection.lock() = Some(Arc::new(session.as_fd().try_clone_to_owned()?.into()));
         *self.notifier.lock() = Some(session.notifier());
 
@@ -294,6 +293,11 @@ impl OuterCache for Revoker {
             }
         };
         raising.boxed()
+    }
+
+    fn write_back_all(&self) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(async |mounted| mounted.collect_all().await)).map(drop).boxed()
     }
 
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {

@@ -1,6 +1,7 @@
 //! Why a call can fail, and what a program is told of that.
 
 use shoal_format::limits::MAX_SEARCH_DEPTH;
+use shoal_format::snapshot::Problem;
 use shoal_format::tag::BadTag;
 use shoal_format::{Ino, Malformed};
 
@@ -50,6 +51,8 @@ pub enum Error {
     Invalid(&'static str),
     #[error(transparent)]
     BadTag(#[from] BadTag),
+    #[error(transparent)]
+    Snapshot(#[from] Problem),
     #[error("no space is left; delete something")]
     NoSpace,
     #[error("the volume is read-only until a disk is added")]
@@ -142,6 +145,16 @@ impl Error {
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
             Error::ReadOnly => libc::EROFS,
+            Error::Snapshot(problem) => match problem {
+                Problem::BadName => libc::EINVAL,
+                Problem::Exists(_) | Problem::DirectoryTaken => libc::EEXIST,
+                Problem::Missing(_) => libc::ENOENT,
+                Problem::TooMany => libc::EMLINK,
+                Problem::NoSpace => libc::ENOSPC,
+                Problem::NodeIsLate => libc::EAGAIN,
+                Problem::NotRoot => libc::EPERM,
+                Problem::ReadOnly => libc::EROFS,
+            },
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,

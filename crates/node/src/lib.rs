@@ -30,6 +30,7 @@ mod rings;
 mod search;
 mod session;
 mod sieves;
+mod snapshots;
 mod space;
 mod state;
 mod txn;
@@ -57,6 +58,7 @@ pub use crate::rings::{Applicant, Offer, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
 };
+pub use crate::snapshots::is_reserved;
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
@@ -138,6 +140,10 @@ impl Node {
 
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
     pub async fn leave(&self) -> Result<()> {
+        // A view of a snapshot is no member, and others may share it.
+        if self.core.image.is_some() {
+            return Ok(());
+        }
         // First, while we still take changes and renew the lease.
         self.core.collect_stores().await?;
         let preparing = self.core.with(|state| state.promises.cache().map(|cache| cache.prepare_to_leave()));

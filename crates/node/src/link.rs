@@ -348,6 +348,9 @@ impl Core {
 
     /// A call that means the same whichever incarnation makes it.
     pub async fn call(&self, call: Call) -> Result<Reply> {
+        if let Some(image) = &self.image {
+            return self.with(|state| state.check_alive()).and_then(|()| image.answer(call));
+        }
         loop {
             let answer = self
                 .wait(|state| state.life.is_some().then(|| state.link.call(call.clone(), self.env.now())))

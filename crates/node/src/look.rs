@@ -31,7 +31,7 @@ impl Awaited {
 
 impl State {
     pub fn may_look(&self) -> bool {
-        self.link.unanswered_count() < MAX_UNANSWERED
+        self.link.unanswered_count() < MAX_UNANSWERED && !self.snapshots.is_view
     }
 
     /// Whether to have the server read what we are about to lock. Whoever walks through many files or

@@ -260,6 +260,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
         state.life = Some(Life { who, slot, volume, lease, heartbeat, max_commit });
         state.link.connect(outbox, lock_map, core.env.now());
         state.hear(news);
+        state.drop_snapshot_list();
         drop(state.heartbeat());
         state.signals.orphans_wanted.raise();
         if !state.has_lease(core.env.now()) {

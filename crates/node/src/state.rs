@@ -25,6 +25,7 @@ use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
 use crate::rings::{Rings, Shut};
+use crate::snapshots::{Image, Snapshots};
 use crate::space::Purse;
 use crate::{Error, Result, search};
 
@@ -38,6 +39,8 @@ pub struct Core {
     pub sectors: Arc<SectorCache>,
     pub ahead: ReadAhead,
     pub damaged_data: crate::damaged_data::DamagedData,
+    /// If this is a view of a snapshot, what stands in for the leader.
+    pub image: Option<Image>,
     pub state: Mutex<State>,
     pub signals: Arc<Signals>,
     pub ended: Arc<Signal>,
@@ -70,6 +73,8 @@ pub struct Life {
 #[derive(Clone)]
 pub enum Ending {
     Left,
+    /// It was a view of a snapshot.
+    Deleted,
     Failed(Error),
 }
 
@@ -122,18 +127,29 @@ pub struct State {
     pub listed: Listed,
     pub descent: Descent,
     pub orphans: Orphans,
+    pub snapshots: Snapshots,
     pub meters: Meters,
     pub troubles: Troubles,
 }
 
 impl Core {
     pub fn new(env: &Env, volume: Volume, name: &str, settings: Settings) -> Arc<Self> {
-        let (settings, signals, ended) =
-            (Arc::new(settings), Arc::<Signals>::default(), Arc::<Signal>::default());
         let sectors = Arc::new(SectorCache::new(match settings.data_cache_bytes {
             0 => settings.node_cache_bytes / 2,
             bytes => bytes,
         }));
+        Self::assemble(env, volume, name, Arc::new(settings), sectors, None)
+    }
+
+    pub fn assemble(
+        env: &Env,
+        volume: Volume,
+        name: &str,
+        settings: Arc<Settings>,
+        sectors: Arc<SectorCache>,
+        image: Option<Image>,
+    ) -> Arc<Self> {
+        let (signals, ended) = (Arc::<Signals>::default(), Arc::<Signal>::default());
         Arc::new_cyclic(|core| Self {
             state: Mutex::new(State {
                 env: env.clone(),
@@ -173,6 +189,7 @@ impl Core {
                 listed: Listed::default(),
                 descent: Descent::default(),
                 orphans: Orphans::default(),
+                snapshots: Snapshots::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),
             }),
@@ -182,6 +199,7 @@ impl Core {
             sectors,
             search_connections: Default::default(),
             damaged_data: Default::default(),
+            image,
             settings,
             volume,
             signals,
@@ -230,6 +248,7 @@ impl State {
         match &self.ending {
             None => Ok(()),
             Some(Ending::Left) => Err(Error::Left),
+            Some(Ending::Deleted) => Err(Error::Stale),
             Some(Ending::Failed(error)) => Err(error.clone()),
         }
     }

@@ -31,6 +31,7 @@ use crate::pace::Holds;
 use crate::probes::Probes;
 use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
+use crate::snapshots::Snapshotter;
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
@@ -141,7 +142,7 @@ impl Leader {
             || state.accounts.checkpointing;
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
-        let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings, holds));
+        let allocator = Arc::new(Allocator::new(env, journal.clone(), &state, settings, holds));
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(
@@ -239,6 +240,15 @@ impl Leader {
             members: members.clone(),
             offers: Default::default(),
         });
+        let snapshotter = Arc::new(Snapshotter {
+            env: env.clone(),
+            settings: settings.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            members: members.clone(),
+        });
         let writer = journal::Writer {
             env: env.clone(),
             journal: journal.clone(),
@@ -266,6 +276,7 @@ impl Leader {
             compactor,
             reporter,
             searches,
+            snapshotter,
             spreader,
             turn_to_declare: Default::default(),
         });
@@ -343,6 +354,8 @@ impl Leader {
                 Lane::Bulk,
                 checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, allocator.clone()),
             ),
+            env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
+            env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use shoal_check::{Limits, Progress, Report};
 use shoal_disk::{Access, Device, read_label};
+use shoal_format::Ino;
 use shoal_format::accounts::Standing;
 use shoal_format::status::Status;
 use shoal_node::{FileType, Result};
@@ -19,24 +20,29 @@ use crate::model::{File, Op};
 /// A machine that no workload runs on.
 const AUDITOR: usize = 99;
 
+/// The calls that read all of a file.
+pub fn reads_of(ino: Ino, file: &File) -> Vec<Op> {
+    let mut ops = vec![Op::Stat(ino), Op::ListXattrs(ino)];
+    ops.extend(file.xattrs.keys().map(|name| Op::GetXattr { ino, name: name.clone() }));
+    ops.extend(file.names.iter().cloned().map(Op::Lookup).filter(|_| ino != Ino::ROOT));
+    match file.kind {
+        FileType::Directory => ops.push(Op::List { dir: ino, after: None, most: usize::MAX }),
+        FileType::Symlink => ops.push(Op::ReadLink(ino)),
+        _ => ops.extend(file.contents.written().map(|range| {
+            let offset = range.start.saturating_sub(100);
+            Op::Read { ino, offset, len: range.end + 100 - offset }
+        })),
+    }
+    ops.truncate(if file.names.is_empty() { 1 } else { usize::MAX });
+    ops
+}
+
 impl Client {
     /// Reads all that the model has, and what it once had.
     pub async fn read_everything(&self) -> Result<()> {
         let tree = self.judge.model.lock().tree.clone();
         for (&ino, file) in &tree.files {
-            let mut ops = vec![Op::Stat(ino), Op::ListXattrs(ino)];
-            ops.extend(file.xattrs.keys().map(|name| Op::GetXattr { ino, name: name.clone() }));
-            ops.extend(file.names.iter().cloned().map(Op::Lookup).filter(|_| ino != shoal_format::Ino::ROOT));
-            match file.kind {
-                FileType::Directory => ops.push(Op::List { dir: ino, after: None, most: usize::MAX }),
-                FileType::Symlink => ops.push(Op::ReadLink(ino)),
-                _ => ops.extend(file.contents.written().map(|range| {
-                    let offset = range.start.saturating_sub(100);
-                    Op::Read { ino, offset, len: range.end + 100 - offset }
-                })),
-            }
-            ops.truncate(if file.names.is_empty() { 1 } else { usize::MAX });
-            for op in ops {
+            for op in reads_of(ino, file) {
                 let _judged = self.call(op).await;
             }
         }
@@ -61,6 +67,11 @@ impl Cluster {
         assert!(self.judge.model.lock().is_settled());
         let auditor = self.promptly("joining", self.join(AUDITOR)).await.expect("nothing kills it");
         self.promptly("reading back", auditor.read_everything()).await.expect("nothing fences it");
+        if self.judge.model.lock().has_had_snapshots() {
+            for name in auditor.snapshots().await.expect("nothing fences it") {
+                self.promptly(&name, auditor.read_snapshot(self, &name, 1)).await.expect("it can be read");
+            }
+        }
 
         let tree = self.judge.model.lock().tree.clone();
         let named = || tree.files.values().filter(|file| !file.names.is_empty());
@@ -94,7 +105,13 @@ impl Cluster {
                 devices.push(device);
             }
         }
-        let limits = Limits { workers: 2, cache_bytes: 8 << 20, naming_bytes: 8 << 20, ..Limits::default() };
+        let limits = Limits {
+            workers: 2,
+            cache_bytes: 8 << 20,
+            naming_bytes: 8 << 20,
+            reads_snapshots: true,
+            ..Limits::default()
+        };
         let report = shoal_check::check_with(&env, &devices, &limits, &Progress::default()).await;
         let report = report.expect("the checker can read the disks");
         if !report.is_clean() {

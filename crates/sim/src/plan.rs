@@ -41,6 +41,9 @@ pub const SPREAD_SEEDS: Range<u64> = 1 << 35..WALK_SEEDS.start;
 /// In these seeds the applications are programs under `shoal run`, and make more new files.
 pub const RING_SEEDS: Range<u64> = 1 << 33..1 << 34;
 
+/// In these seeds an operator makes, reads and deletes snapshots.
+pub const SNAPSHOT_SEEDS: Range<u64> = 1 << 32..RING_SEEDS.start;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -75,7 +78,7 @@ fn millis(random: &mut Random, choices: &[u64]) -> Duration {
 impl Plan {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
-        let fills = random.random_ratio(1, 12);
+        let fills = random.random_ratio(1, if SNAPSHOT_SEEDS.contains(&seed) { 5 } else { 12 });
         let micros = |random: &mut Random, choices| Duration::from_micros(one_of(random, choices));
         let mut shape = Shape {
             settings: settings(random),

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use shoal_server::Work;
 
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::plan::{OLD_STORE_SEEDS, Plan, one_of};
+use crate::plan::{OLD_STORE_SEEDS, Plan, SNAPSHOT_SEEDS, one_of};
 use crate::workload::Worker;
 use crate::world::{Blow, Outcome};
 
@@ -55,7 +55,8 @@ fn run_plan(seed: u64, plan: Plan, operator: impl AsyncFnOnce(&Arc<Cluster>, Dur
             }
             start_the_dead(cluster, || true);
         };
-        futures::join!(faults, operator(cluster, plan.time));
+        let snapshots = SNAPSHOT_SEEDS.contains(&seed).then(|| crate::snapshots::operate(cluster, &plan));
+        futures::join!(faults, operator(cluster, plan.time), OptionFuture::from(snapshots));
         cluster.promptly("the workload", nodes).await;
 
         if cluster.world.random().random() {

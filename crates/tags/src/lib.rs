@@ -24,7 +24,7 @@ pub use clause::Clause;
 pub use compact::{ENTRY_BYTES, compact_slice, compact_slice_within};
 pub use cut::cut_front;
 pub use matches::{Matches, Reach};
-pub use sources::{entries_of, parts_for};
+pub use sources::{entries_of, parts_for, sources_in};
 pub use terms::{Piece, Terms, is_wide};
 pub use write::{Written, write_chunk};
 

@@ -6,9 +6,9 @@ use std::task::Poll;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_disk::{Result, Volume};
-use shoal_format::catalog::{Body, Part, Position};
+use shoal_format::catalog::{Body, Part, Position, SortedFile};
 use shoal_format::postings::Posting;
-use shoal_format::wire::Sought;
+use shoal_format::wire::{Origin, Sought, Sources};
 use shoal_format::{Ino, Tag};
 
 use crate::lists::{Lists, Scope};
@@ -80,4 +80,13 @@ async fn read_chunk(
         lists.next_list().await?;
     }
     Ok(entries)
+}
+
+/// Where the entries that are sought are in these files.
+pub fn sources_in<'a>(files: impl IntoIterator<Item = &'a SortedFile>, sought: &Sought) -> Sources {
+    let bodies = files.into_iter().flat_map(|file| {
+        file.bodies().map(|body| (Origin(file.first, file.last, file.tier), parts_for(body, sought)))
+    });
+    let (origins, bodies) = bodies.filter(|(_, parts)| !parts.is_empty()).unzip();
+    Sources { bodies, origins, recent: Vec::new() }
 }

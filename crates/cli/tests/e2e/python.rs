@@ -39,3 +39,8 @@ fn retries() {
 fn package() {
     run("package", "");
 }
+
+#[test]
+fn snapshots() {
+    run("snapshots", NO_TIMED_COMMITS);
+}

@@ -14,6 +14,16 @@ use shoal_node::{Batches, Count, Hit, Once, Pass, Query, Retag};
 
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Told, contents, wrap};
 
+/// Any other file system refuses our `ioctl`s, each in its own way.
+pub fn explain_refusal(error: io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(libc::ENOTTY | libc::ENOSYS | libc::EINVAL) => {
+            io::Error::new(io::ErrorKind::Unsupported, "not a directory of a Shoal mount")
+        }
+        _ => error,
+    }
+}
+
 struct Client {
     dir: File,
     unread: Bytes,
@@ -31,12 +41,7 @@ impl Client {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
         }
         for piece in ask.chunks(PACKET - 2) {
-            client.ioctl(SEND, wrap(piece)).map_err(|error| match error.raw_os_error() {
-                Some(libc::ENOTTY | libc::ENOSYS | libc::EINVAL) => {
-                    io::Error::new(io::ErrorKind::Unsupported, "not a directory of a Shoal mount")
-                }
-                _ => error,
-            })?;
+            client.ioctl(SEND, wrap(piece)).map_err(explain_refusal)?;
         }
         Ok(client)
     }

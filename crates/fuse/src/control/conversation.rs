@@ -13,6 +13,7 @@ use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 use super::seats::{Seat, Seats};
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, wrap};
 use crate::owners::Asker;
+use crate::snapshots::{Prefix, split_top};
 
 /// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -56,12 +57,15 @@ fn frame(told: Result<Told, Error>) -> (Bytes, bool) {
 }
 
 /// The next hits. A step that finds none isn't reported: that would tell the caller of matches which it may not know of.
-async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)>, Error> {
+async fn next_hits(env: Env, mut search: Search, prefix: Prefix) -> Result<Option<(Told, Search)>, Error> {
     loop {
         let lane = Lane::Query { is_long: !search.is_awaited() };
         let stepping = env.start(lane, async move {
-            let told = search.step().await?.filter(|hits| !hits.is_empty()).map(|hits| Told::hits(&hits));
-            Ok::<_, Error>((told, search))
+            let mut hits = search.step().await?.filter(|hits| !hits.is_empty());
+            for hit in hits.iter_mut().flatten() {
+                hit.ino = prefix.join(hit.ino)?;
+            }
+            Ok::<_, Error>((hits.map(|hits| Told::hits(&hits)), search))
         });
         match stepping.await? {
             (Some(told), search) => return Ok(Some((told, search))),
@@ -182,16 +186,17 @@ impl Conversation {
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
             Ask::Search { filter, under, paths, limit, after } => {
+                let ((prefix, own_top), own) = (split_top(top)?, |ino| Prefix::split(ino).1);
                 let query = Query {
                     filter,
-                    top,
-                    under,
+                    top: own_top,
+                    under: under.map(|under| prefix.strip(under)).transpose()?,
                     paths,
                     limit,
                     caller: caller(node, asker, (device, top), seat).await?,
                 };
-                let (env, search) = (node.env().clone(), node.search_after(query, after));
-                let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
+                let (env, search) = (node.env().clone(), node.search_after(query, own(after)));
+                let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search, prefix));
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
             }
             Ask::Retag { retag, paths } => {
@@ -199,12 +204,15 @@ impl Conversation {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), seats.take(asker)?, top, paths, retag, by);
+                let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retag, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
-                let counts =
-                    node.counts(key.as_deref(), top, caller(node, asker, (device, top), seat).await?);
+                let counts = node.counts(
+                    key.as_deref(),
+                    split_top(top)?.1,
+                    caller(node, asker, (device, top), seat).await?,
+                );
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });

@@ -18,6 +18,7 @@ use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{Count, Hit, Retag};
 
+pub(crate) use self::client::explain_refusal;
 pub use self::client::{counts, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;

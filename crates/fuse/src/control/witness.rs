@@ -17,6 +17,7 @@ use shoal_node::{Astray, Cover, Error, Found, Result, Witness};
 
 use super::seats::Seat;
 use crate::outside;
+use crate::snapshots::Prefix;
 
 /// The most directories that are remembered to have been reached.
 const MAX_REACHED: usize = 64 << 10;
@@ -27,6 +28,8 @@ struct Walker {
     /// The searched directory, as the caller has it. `None` only while it is dropped.
     dir: Option<OwnedFd>,
     top: Ino,
+    /// That of its snapshot, if it is in one.
+    prefix: Prefix,
     device: (u32, u32),
     /// The only names under which a file can itself be covered, if those are known. No other file is looked up.
     mount_points: Option<HashSet<Vec<u8>>>,
@@ -51,9 +54,11 @@ impl CallersMount {
         mount_points: Option<HashSet<Vec<u8>>>,
         seat: Arc<Seat>,
     ) -> Self {
+        let (prefix, top) = Prefix::split(top);
         Self(Arc::new(Walker {
             dir: Some(dir),
             top,
+            prefix,
             device,
             mount_points,
             reached: Mutex::default(),
@@ -136,7 +141,8 @@ impl Walker {
         Ok(match status(&next) {
             // A directory that is bound onto itself, to make it read-only say, hides nothing.
             Ok(found)
-                if found.stx_ino == ino.0 && (found.stx_dev_major, found.stx_dev_minor) == self.device =>
+                if Prefix::split(Ino(found.stx_ino)) == (self.prefix, ino)
+                    && (found.stx_dev_major, found.stx_dev_minor) == self.device =>
             {
                 Ok(next)
             }

@@ -172,9 +172,7 @@ impl Mounted {
     pub async fn list_xattrs(&self, asker: Asker, ino: Ino) -> Result<Vec<u8>> {
         let names = self.node.list_xattrs(ino).await;
         let names = self.or_remains(names, ino, &SetAttr::default(), |_| Ok(Vec::new()))?;
-        let visible =
-            names.iter().filter(|name| !name.starts_with(b"trusted.") || asker.may_see_trusted_attributes());
-        Ok(visible.flat_map(|name| name.iter().chain(&[0])).copied().collect())
+        Ok(crate::convert::xattr_names(&names, asker))
     }
 
     pub async fn set_xattr(

@@ -20,6 +20,7 @@ use shoal_format::Ino;
 use tracing::{debug, warn};
 
 pub use self::hidden::HiddenRequests;
+pub use self::parked::park;
 pub use self::terms::{Terms, largest_read, negotiate};
 use crate::mounted::Mounted;
 use crate::pages::hidden::Hidden;
@@ -42,6 +43,10 @@ pub struct Requests {
 impl Requests {
     pub fn new(mounted: Mounted) -> Self {
         Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false, is_hidden: false }
+    }
+
+    pub fn mounted(&self) -> &Arc<Mounted> {
+        &self.mounted
     }
 
     /// Finds out which shared mappings the mount can keep, and says which it can't. It comes before any request but the first.

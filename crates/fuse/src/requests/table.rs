@@ -107,6 +107,10 @@ impl Filesystem for Requests {
                     fs.entry(reply, dir, &name, &attr);
                     Ok(attr.ino)
                 }
+                Err(Error::NotFound) if shoal_node::is_reserved(dir, &name) => {
+                    crate::snapshots::send_directory(reply);
+                    Err(Error::NotFound)
+                }
                 Err(error) => {
                     reply.error(convert::errno(&error));
                     Err(error)

@@ -9,6 +9,7 @@ use shoal_format::key::range;
 use shoal_format::limits::{MAX_LINKS, MAX_NAME};
 use shoal_format::lock::Intent;
 use shoal_format::pieces::TARGET_XATTR;
+use shoal_format::snapshot::Problem;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
@@ -17,7 +18,7 @@ use super::attrs::SET_GID;
 use super::{Actor, Attr, Caller, File, New};
 use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
-use crate::{Error, Node, Result};
+use crate::{Error, Node, Result, is_reserved};
 
 /// Locks a name, and gives its key and what it names.
 pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key, Option<Entry>)> {
@@ -30,6 +31,9 @@ pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key,
     let key = Key::entry(dir, name);
     txn.lock(key.only(), intent)?;
     let entry = txn.decode(&key, Entry::decode)?;
+    if entry.is_none() && intent == Intent::Write && is_reserved(dir, name) {
+        return Err(Problem::ReadOnly.into());
+    }
     Ok((key, entry))
 }
 
@@ -125,6 +129,11 @@ impl Node {
             Ok(file.looked_up(txn))
         });
         looking.await
+    }
+
+    /// Unlike a lookup, this gives an attached cache nothing.
+    pub(crate) async fn has_name(&self, dir: Ino, name: &[u8]) -> Result<bool> {
+        self.core.transact(Effect::Reads, |txn| Ok(entry(txn, dir, name, Intent::Read)?.1.is_some())).await
     }
 
     /// A lookup by number, for a file handle.

@@ -33,7 +33,7 @@ impl Topic {
             Notice::Owner => Topic::Owner,
             Notice::Shorter => Topic::Shorter,
             Notice::Moved => Topic::Place,
-            Notice::Size(_) | Notice::Growing | Notice::Lost | Notice::Wanted(_) => Topic::Size,
+            _ => Topic::Size,
         }
     }
 }
@@ -55,6 +55,11 @@ impl State {
             Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
+            Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
+            Notice::Snapshots => {
+                self.drop_snapshot_list();
+                false
+            }
         };
         if !is_heeded {
             return self.note(ticket, false);
@@ -69,7 +74,7 @@ impl State {
         }
     }
 
-    pub(super) fn note(&mut self, ticket: Ticket, is_heeded: bool) {
+    pub fn note(&mut self, ticket: Ticket, is_heeded: bool) {
         let kept = Neighbours::of(ticket.ino, |ino| self.promises.has(ino));
         self.link.send(&ToServer::Noted { ticket, is_heeded, kept });
     }

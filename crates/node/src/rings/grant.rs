@@ -56,6 +56,9 @@ impl Ring {
             let room = if lease.is_joint { taken.len() + NAMES_AHEAD } else { MAX_TAKEN };
             slot.offer(&lease.terms, room);
             taken.into_iter().for_each(|key| slot.take(&key.rest));
+            if dir == Ino::ROOT {
+                slot.take(shoal_format::snapshot::DIRECTORY.as_bytes());
+            }
             ring.names.add(lease);
             state.env.mark(Mark::NamesLeased);
             Ok(Some(Offer(wish)))

@@ -42,7 +42,11 @@ impl Metered {
 
     /// Whether its reads go by the connections that are kept for the first hits of searches.
     pub fn set_awaited(&mut self, is_awaited: bool) {
-        let volume = if is_awaited { connections::disks(&self.core) } else { &self.core.volume };
+        let volume = if is_awaited && self.image.is_none() {
+            connections::disks(&self.core)
+        } else {
+            &self.core.volume
+        };
         self.volume = volume.metered(&self.meter);
     }
 

@@ -1,6 +1,7 @@
 //! One run of an operation. Its changes join the open set all together, or not at all.
 
 use shoal_format::limits::SECTOR;
+use shoal_format::snapshot::Problem;
 use shoal_format::{Extent, Ino, Timestamp};
 
 use super::op::Op;
@@ -45,6 +46,9 @@ impl<'a> Txn<'a> {
         self.state.check_alive()?;
         if self.state.leaving {
             return Err(Error::Left.into());
+        }
+        if effect != Effect::Reads && self.state.snapshots.is_view {
+            return Err(Problem::ReadOnly.into());
         }
         if !self.state.has_lease(self.now) {
             return Miss::Lease.stop();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_disk::{Area, BlockWriter, Caching, Error, Packing, Result, Volume};
+use shoal_disk::{Area, BlockWriter, Caching, Error, Packing, Result, Space, Volume};
 use shoal_env::{Env, Mark};
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
@@ -116,23 +116,34 @@ pub async fn write(
     generation: u64,
     journal: JournalPos,
 ) -> Result<Superblock> {
-    let mut checkpoint = write_blocks(volume, state.clone(), space, BLOCK_BYTES).await;
+    let (checkpoint, _) = write_twice(volume, state, || Arc::new(Area::new(space.clone()))).await?;
+    Ok(Superblock { volume: volume.id(), generation, area, checkpoint, journal })
+}
+
+/// Writes two copies of an encoded state, and flushes them. Gives their top blocks, and what they take.
+/// Each attempt calls `space`.
+pub async fn write_twice(
+    volume: &Volume,
+    state: Bytes,
+    space: impl Fn() -> Arc<dyn Space>,
+) -> Result<([Ptr; 2], ExtentSet)> {
+    let mut written = write_blocks(volume, state.clone(), space(), BLOCK_BYTES).await;
     volume.flush().await?;
-    if let Err(Error::NoSpace) = checkpoint {
-        checkpoint = write_blocks(volume, state, space, SHORT_BLOCK_BYTES).await;
+    if let Err(Error::NoSpace) = written {
+        written = write_blocks(volume, state, space(), SHORT_BLOCK_BYTES).await;
         volume.flush().await?;
     }
-    Ok(Superblock { volume: volume.id(), generation, area, checkpoint: checkpoint?, journal })
+    written
 }
 
 /// Writes `bytes`, then their index, and so on until an index fits one block.
 async fn write_blocks(
     volume: &Volume,
     mut bytes: Bytes,
-    space: &ExtentSet,
+    space: Arc<dyn Space>,
     block_bytes: usize,
-) -> Result<[Ptr; 2]> {
-    let (space, mut is_of_index) = (Arc::new(Area::new(space.clone())), false);
+) -> Result<([Ptr; 2], ExtentSet)> {
+    let (mut used, mut is_of_index) = (ExtentSet::default(), false);
     loop {
         let mut copies = [Vec::new(), Vec::new()];
         // One after the other, so that they share no sector.
@@ -141,11 +152,11 @@ async fn write_blocks(
             for block in bytes.chunks(block_bytes) {
                 copy.push(writer.put(bytes.slice_ref(block), Caching::Skip).await?);
             }
-            writer.finish().await?;
+            used.insert_all(&writer.finish().await?);
         }
         let blocks = Vec::from_iter(copies[0].iter().zip(&copies[1]).map(|(one, other)| [*one, *other]));
         if let (true, [top]) = (is_of_index, &blocks[..]) {
-            return Ok(*top);
+            return Ok((*top, used));
         }
         bytes = CheckpointIndex { blocks, is_of_index }.encode().into();
         is_of_index = true;

@@ -259,6 +259,10 @@ impl Locks {
         }
     }
 
+    pub fn may_write(&self, holder: Holder) -> bool {
+        self.state.lock().table.may_write(holder)
+    }
+
     /// Those that may have `ino` open.
     pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
         self.state.lock().table.openers(ino)

@@ -273,7 +273,8 @@ fn judge(
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let is_needed = seat.undeclared && awaited.undeclared
             || seat.holder.is_some_and(|holder| awaited.holders.contains(&holder))
-            || members.lock_servers.await_node(*who);
+            || members.lock_servers.await_node(*who)
+            || members.notices.awaits_commit_of(*who);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {

@@ -41,6 +41,8 @@ struct Answers {
     noted: Mutex<BTreeMap<Incarnation, bool>>,
     /// The file's neighbours that their kernels have. Each answer is added here first.
     kept: Mutex<Neighbours>,
+    /// Those without a lease whose commit, or else whose fence, it waits for.
+    owing: Mutex<BTreeSet<Incarnation>>,
     arrived: Signal,
 }
 
@@ -58,6 +60,13 @@ impl Notices {
             let stand_in = &mut *answers.stand_in.lock();
             *stand_in = stand_in.or_else(|| locks.stand_in(holder, answers.ino?));
         }
+    }
+
+    /// Whether a snapshot waits for this node, which has no lease and may have changes. It is then needed as a reader would need it.
+    pub fn awaits_commit_of(&self, who: Incarnation) -> bool {
+        let awaits =
+            |it: &Arc<Answers>| it.owing.lock().contains(&who) && !it.noted.lock().contains_key(&who);
+        self.posted.lock().values().any(awaits)
     }
 
     /// They are only in our own table, so the locks must not be spread meanwhile.
@@ -156,7 +165,15 @@ impl Posted {
                 matches!(self.notice, Notice::Size(_) | Notice::Lost)
                     && self.members.wardens.lingers(*who, seat)
             };
-            let is_lapsed = is_past(|lease| lease) && !lingers();
+            let mut is_lapsed = is_past(|lease| lease) && !lingers();
+            let may_write = |holder| roster.lock_map.is_some() || self.members.locks.may_write(holder);
+            if is_lapsed
+                && self.notice == (Notice::Commit { is_binding: true })
+                && (seat.undeclared || seat.holder.is_some_and(may_write))
+            {
+                self.answers.owing.lock().insert(*who);
+                is_lapsed = false;
+            }
             if is_lapsed { &mut self.lapsed } else { &mut self.awaited }.push(*who);
         }
     }
@@ -170,7 +187,7 @@ impl Posted {
 
     /// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
     /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
-    async fn answered(mut self) -> Reply {
+    pub async fn answered(mut self) -> Reply {
         let members = self.members.clone();
         if let Openers::Asked(answer) = &mut self.openers {
             self.openers = answer.await.map_or(Openers::All, Openers::These);

@@ -8,7 +8,7 @@ use shoal_disk::{Meter, Volume};
 use shoal_env::Mark;
 use shoal_format::wire::{Cost, Origin, Reply, Sought, Sources, View};
 use shoal_format::{Ino, KeyRange};
-use shoal_tags::{entries_of, parts_for};
+use shoal_tags::{entries_of, sources_in};
 
 use super::recent::Chunks;
 use super::{MAX_RUNS, Searches};
@@ -43,11 +43,7 @@ impl Snapshot {
         let (files, chunks) = (&published.state.catalog.files, published.chunks());
         let sources = sought.iter().map(|sought| {
             let count = files.len() - if let Sought::Tag(_) = sought { chunks } else { 0 };
-            let bodies = files.range(..count).flat_map(|file| {
-                file.bodies().map(|body| (Origin(file.first, file.last, file.tier), parts_for(body, sought)))
-            });
-            let (origins, bodies) = bodies.filter(|(_, parts)| !parts.is_empty()).unzip();
-            Sources { bodies, origins, recent: Vec::new() }
+            sources_in(files.range(..count), sought)
         });
         let chunks = searches.recent.lock().chunks(published);
         Some(Self { sources: sources.collect(), chunks, end: published.state.accounts.next_ino })

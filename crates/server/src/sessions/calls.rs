@@ -60,6 +60,9 @@ impl Session<'_> {
                 Ok(Reply::Sizes(futures::future::join_all(sizes).await))
             }
             Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
+            Call::ManageSnapshots(request) => {
+                Ok(Reply::SnapshotList(parts.snapshotter.answer(request).await))
+            }
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)

@@ -27,6 +27,7 @@ use crate::locks::{Disconnected, Holder, Locks, Request, broken, serve_connectio
 use crate::members::{Members, Posted, Roster};
 use crate::merge::Merger;
 use crate::search::{self, Searches};
+use crate::snapshots::Snapshotter;
 use crate::space::{Allocator, DiskAdder};
 use crate::spread::Spreader;
 use crate::status::Reporter;
@@ -53,6 +54,7 @@ pub struct Parts {
     pub compactor: Arc<Compactor>,
     pub reporter: Arc<Reporter>,
     pub searches: Arc<Searches>,
+    pub snapshotter: Arc<Snapshotter>,
     pub spreader: Arc<Spreader>,
     /// Held by the one long declaration that is being entered.
     pub turn_to_declare: tokio::sync::Mutex<()>,

@@ -49,6 +49,7 @@ struct Appetite {
     extents: usize,
 }
 
+#[derive(Clone)]
 pub struct Settler {
     pub env: Env,
     pub settings: Settings,
@@ -59,7 +60,7 @@ pub struct Settler {
 }
 
 /// Each extent is in the record twice at most, in under 24 bytes; the rest is for the tree's pages.
-fn most_at_once(allocator: &Allocator) -> usize {
+pub fn most_at_once(allocator: &Allocator) -> usize {
     (allocator.journal.max_record() / 256) as usize
 }
 
@@ -187,16 +188,21 @@ pub async fn settle(settler: Settler) -> Result<()> {
 
 async fn look_for_damage(settler: &Settler, patrol: &mut Patrol) -> Result<()> {
     let root = settler.published.read().state.accounts.free_root;
+    let to_relist = settler.allocator.state.lock().keeper.to_relist;
     let why = match patrol.step(&settler.volume, root, settler.env.now()).await {
         Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) => why,
+        Ok(()) if to_relist.is_some() && patrol.may_relist(settler.env.now()) => {
+            Error::Volume("it lacks space that deleted snapshots held".into())
+        }
         other => return other,
     };
     let loan = Arc::new(Loan::new(&settler.allocator, Need::FreeTree));
     if let Err(why) = rebuild(settler, &loan, &why).await {
         warn!("the free tree can't be rebuilt yet: {why}");
         // This also ends our lead, if that is what went wrong.
-        settler.volume.flush().await?;
+        return settler.volume.flush().await;
     }
+    settler.allocator.state.lock().keeper.relisted = to_relist;
     Ok(())
 }
 
@@ -279,13 +285,13 @@ async fn settle_once(
 }
 
 /// The extent under the cursor, if it is an item of this kind.
-fn extent_at(cursor: &Cursor, kind: u8) -> Result<Option<Extent>> {
+pub fn extent_at(cursor: &Cursor, kind: u8) -> Result<Option<Extent>> {
     let item = cursor.item().filter(|(key, _)| key.first() == Some(&kind));
     Ok(item.map(|(key, value)| free::decode(key, value.ok_or(Malformed("free extent"))?)).transpose()?)
 }
 
 /// Loads the tree's extents that overlap or adjoin `space`.
-async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet) -> Result<ExtentSet> {
+pub async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet) -> Result<ExtentSet> {
     let (extents, mut into) = (Vec::from_iter(space.iter()), ExtentSet::default());
     let keys = Vec::from_iter(extents.iter().map(|extent| free::key_by_end(extent.start)));
     let leaves = shoal_tree::leaves_of(volume, root, &keys).await?;
@@ -357,7 +363,7 @@ fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usi
 }
 
 /// The changes that turn a tree's `old` extents into `new`.
-fn difference(old: &ExtentSet, new: &ExtentSet) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+pub fn difference(old: &ExtentSet, new: &ExtentSet) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
     let missing_from = |set: &ExtentSet, extent: Extent| set.around(extent.start) != Some(extent);
     let mut changes = BTreeMap::new();
     for extent in old.iter().filter(|extent| missing_from(new, *extent)) {

@@ -10,6 +10,7 @@ mod discards;
 mod fragments;
 mod free_tree;
 mod grants;
+mod keeper;
 mod packed;
 mod patrol;
 mod pool;
@@ -26,10 +27,10 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
 use shoal_env::{Env, Instant, Mark, Signal};
-use shoal_format::accounts::Accounts;
 use shoal_format::features::RESERVE;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
+use shoal_format::snapshot::Step;
 use shoal_format::{Extent, ExtentSet, Settings};
 
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
@@ -40,6 +41,7 @@ pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
+pub use self::keeper::keep_snapshots;
 pub use self::pool::{Need, Pool, Resort};
 use self::uptime::Uptime;
 use crate::journal::{Journal, Ticket};
@@ -66,13 +68,15 @@ pub struct Allocator {
     settled: Signal,
     /// There may be more to discard.
     ripened: Signal,
+    keeper_wanted: Signal,
 }
 
 struct State {
     pool: Pool,
     fragments: Fragments,
     discards: Discards,
-    /// Durably freed space, and since when.
+    keeper: keeper::Inbox,
+    /// Durably freed space that no snapshot uses, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
     /// A borrower is waiting, so nothing may rest any longer.
     starving: bool,
@@ -90,23 +94,30 @@ struct State {
     awaited_until: Instant,
 }
 
+impl State {
+    /// Where space goes as it is freed.
+    fn freed(&mut self) -> &mut VecDeque<(Instant, ExtentSet)> {
+        if self.keeper.is_open { &mut self.keeper.unsorted } else { &mut self.resting }
+    }
+}
+
 impl Allocator {
     pub fn new(
         env: &Env,
         journal: Arc<Journal>,
-        accounts: &Accounts,
+        durable: &shoal_format::state::State,
         settings: &Settings,
         holds: &Holds,
     ) -> Self {
-        let now = env.now();
+        let (accounts, now) = (&durable.accounts, env.now());
         let target = settings.pool_bytes.max(4 * MIN_RESERVE);
         let reserve = reserve_of(accounts.extent.bytes()).min(target / 4);
-        let resting = [(now, accounts.resting.clone())].into();
-        let state = State {
+        let mut state = State {
+            keeper: keeper::Inbox::default(),
             pool: Pool::new(&accounts.pool, reserve),
             fragments: Fragments::new(&accounts.pool, now),
             discards: Discards::default(),
-            resting,
+            resting: VecDeque::new(),
             starving: false,
             pinned: false,
             settlements: 0,
@@ -116,6 +127,8 @@ impl Allocator {
             pressed_until: now,
             awaited_until: now,
         };
+        state.keeper.is_open = durable.snapshots().live().next().is_some();
+        state.freed().push_back((now, accounts.resting.clone()));
         Self {
             env: env.clone(),
             journal,
@@ -127,6 +140,7 @@ impl Allocator {
             wanted: Signal::default(),
             settled: Signal::default(),
             ripened: Signal::default(),
+            keeper_wanted: Signal::default(),
         }
     }
 
@@ -207,6 +221,10 @@ impl Allocator {
                 Record::Compacted { .. } | Record::SegmentCut { .. } => {
                     self.state.lock().compacted = self.env.now()
                 }
+                Record::Snapshots(Step::Deleted(_)) => {
+                    self.state.lock().keeper.has_news = true;
+                    self.keeper_wanted.raise();
+                }
                 _ => {}
             }
         }
@@ -251,7 +269,14 @@ impl Allocator {
     pub fn lay_to_rest<'a>(&self, freed: impl Iterator<Item = &'a ExtentSet>, now: Instant) {
         let freed: Vec<_> =
             freed.filter(|space| !space.is_empty()).map(|space| (now, space.clone())).collect();
-        self.state.lock().resting.extend(freed);
+        let is_for_keeper = {
+            let state = &mut *self.state.lock();
+            state.freed().extend(freed);
+            !state.keeper.unsorted.is_empty()
+        };
+        if is_for_keeper {
+            self.keeper_wanted.raise();
+        }
     }
 }
 

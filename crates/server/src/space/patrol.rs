@@ -18,9 +18,17 @@ pub struct Patrol {
     /// The key at which the round goes on.
     next: Vec<u8>,
     not_before: Instant,
+    next_relisting: Instant,
 }
 
 impl Patrol {
+    /// Whether to rebuild a sound tree, for space that it lacks. That reads the whole volume, so one try in a pause is enough.
+    pub fn may_relist(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_relisting;
+        self.next_relisting = if is_due { now + PAUSE } else { self.next_relisting };
+        is_due
+    }
+
     /// Nothing may change the tree meanwhile. An error ends the round.
     pub async fn step(&mut self, volume: &Volume, root: Option<Ptr>, now: Instant) -> Result<()> {
         let Some(root) = root.filter(|_| now >= self.not_before) else { return Ok(()) };

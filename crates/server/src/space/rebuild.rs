@@ -7,8 +7,10 @@
 
 use std::sync::Arc;
 
+use shoal_disk::recover::read_image;
 use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
 use shoal_env::Mark;
+use shoal_format::catalog::Catalog;
 use shoal_format::item::Span;
 use shoal_format::record::Record;
 use shoal_format::state::State;
@@ -16,6 +18,7 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
 use tracing::error;
 
+use super::keeper::claims_of_tree;
 use super::packed::{Packed, merge};
 use super::{Loan, Settler};
 
@@ -53,18 +56,35 @@ pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>, damage: &Error) -> Res
 }
 
 /// All that isn't the free tree's to hold, what lies outside the volume too, packed about `most` at a time.
-async fn claims(
-    volume: &Volume,
-    State { accounts, catalog, .. }: &State,
-    most: usize,
-) -> Result<Vec<Packed>> {
+async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<Packed>> {
+    let (State { accounts, catalog, .. }, snapshots) = (state, state.snapshots());
     let mut claimed = ExtentSet::from_iter([Extent { start: DiskAddr(0), len: 1 << 63 }]);
     claimed.remove_all(&accounts.extent);
     let booked =
         [&accounts.pool, &accounts.resting, &accounts.granted].into_iter().chain(&accounts.checkpoint_areas);
+    booked.chain(snapshots.all.iter().map(|it| &it.image_space)).for_each(|claim| claimed.insert_all(claim));
+    let mut packs = claims_of(volume, catalog, most).await?;
+    packs.push(claimed.iter().collect());
+
+    for snapshot in &snapshots.all {
+        let name = &snapshot.name;
+        let complain =
+            |why: &Error| error!("snapshot {name:?} can't be read: {why}; if that lasts, delete it");
+        packs.extend(claims_of_tree(volume, snapshot.held, most).await.inspect_err(complain)?);
+        // The data of items that were given up was never freed, so no held tree has it. A snapshot may still reach it.
+        if !snapshot.is_deleted && (!catalog.main.is_healthy() || Some(snapshot.id) <= snapshots.unlisted) {
+            let (image, _) = read_image(volume, snapshot).await?;
+            packs.extend(claims_of(volume, &image.catalog, most).await.inspect_err(complain)?);
+        }
+    }
+    Ok(packs)
+}
+
+/// The space of a catalog's trees, and of its files' data.
+pub async fn claims_of(volume: &Volume, catalog: &Catalog, most: usize) -> Result<Vec<Packed>> {
     let runs = catalog.all_runs().map(|(_, run)| &run.space);
     let segments = catalog.files.iter().flat_map(|file| file.segments()).map(|segment| &segment.space);
-    booked.chain(runs).chain(segments).for_each(|claim| claimed.insert_all(claim));
+    let mut claimed: ExtentSet = runs.chain(segments).flat_map(ExtentSet::iter).collect();
 
     let (mut scan, mut packs) = (Scan::new(volume, catalog).await?, Vec::new());
     while let Some(items) = scan.next_batch().await? {

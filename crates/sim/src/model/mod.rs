@@ -16,6 +16,7 @@ mod contents;
 mod file_locks;
 mod op;
 mod search;
+mod snapshots;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +56,7 @@ pub struct Model {
     closed: BTreeSet<Incarnation>,
     file_locks: Vec<(Incarnation, FileLock)>,
     calls: BTreeMap<Moment, Call>,
+    snapshots: BTreeMap<String, snapshots::Snapshot>,
     now: Moment,
 }
 

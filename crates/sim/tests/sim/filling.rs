@@ -180,7 +180,7 @@ async fn damage_index(cluster: &Cluster, node: &Client) {
     }
 }
 
-fn spoil(cluster: &Cluster, ptr: shoal_format::Ptr) {
+pub fn spoil(cluster: &Cluster, ptr: shoal_format::Ptr) {
     let (medium, offset) = (cluster.medium(ptr.addr.disk()), ptr.addr.offset());
     let mut bytes = sector(&medium, offset / SECTOR * SECTOR);
     bytes[(offset % SECTOR) as usize] = 0xa5;

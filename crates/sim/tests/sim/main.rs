@@ -35,6 +35,7 @@ mod rings;
 mod searches;
 mod seeds;
 mod sizes;
+mod snapshots;
 mod space;
 mod spread;
 mod stores;

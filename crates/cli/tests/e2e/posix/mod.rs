@@ -97,6 +97,13 @@ scenarios! {
         nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
         deep_moves_make_no_loop: "--nodes 2 --servers 1",
     }
+    snapshots {
+        a_deleted_tree_is_browsed_searched_and_restored_on_another_node: "--nodes 2",
+        it_holds_what_no_node_had_synced_and_a_renamed_file_once: "--nodes 2 --servers 1 --set commit_interval=1h",
+        nothing_changes_it_and_it_has_the_permissions_of_its_time: "--nodes 2 --servers 1",
+        held_space_shows_and_a_full_volume_goes_on_once_one_is_deleted: "--nodes 2 --servers 1 --size 64MiB",
+        a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",

@@ -60,6 +60,11 @@ pub trait OuterCache: Send {
         Box::pin(async {})
     }
 
+    /// Resolves once every store to a mapped page from before this call has reached the node.
+    fn write_back_all(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// The node is about to leave, and will then answer none of its looks. Resolves once it needs no more.
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         Box::pin(async {})

@@ -123,6 +123,11 @@ impl Table {
         &self.silent
     }
 
+    /// Whether it has any lock under which it could have changed something.
+    pub fn may_write(&self, holder: Holder) -> bool {
+        [Mode::Joint, Mode::Exclusive].into_iter().any(|mode| self.holds.has(holder, &range::all(), mode))
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.recovering
     }

@@ -1,0 +1,233 @@
+//! Snapshots: checkpoints that are kept.
+//!
+//! A snapshot's *image* is a whole [`State`](crate::state::State). Its catalog leads to the files and the index of that
+//! moment, and its accounts say which space was in use. When such space is freed later, it goes into the *held tree* of
+//! the newest snapshot, in place of the free tree. A held tree has the free tree's [items by address](crate::free).
+//!
+//! ```text
+//! in use → resting → free tree
+//!            ↓  ↑
+//!          held tree → an earlier snapshot's held tree
+//! ```
+//!
+//! The list is the state of the feature [`SNAPSHOTS`](crate::features::SNAPSHOTS).
+
+mod schedule;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::schedule::{Schedule, Series};
+use crate::limits::MAX_NAME;
+use crate::record::{Refusal, Turnover, require};
+use crate::{CommitNo, ExtentSet, Ptr, SnapshotId, Timestamp};
+
+/// The name in the root directory under which a mount shows them.
+pub const DIRECTORY: &str = ".snapshots";
+/// The list is in each checkpoint, and in each image.
+pub const MAX_SNAPSHOTS: usize = 1024;
+
+impl SnapshotId {
+    /// No two listed snapshots have the same. A mount makes inode numbers from it.
+    pub fn short(self) -> u16 {
+        self.0 as u16
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub name: String,
+    pub maker: Maker,
+    pub created: Timestamp,
+    /// It holds the commits up to this one.
+    pub commit: CommitNo,
+    /// Written twice, as a checkpoint is, into `image_space`.
+    pub image: [Ptr; 2],
+    pub image_space: ExtentSet,
+    pub held: HeldTree,
+    /// It stays in the list until its held tree is empty.
+    pub is_deleted: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Maker {
+    /// The token is the same in all attempts at one call.
+    Call { token: u64 },
+    /// The [`Series`] with this label.
+    Schedule(String),
+}
+
+/// Freed space that a snapshot uses, and no later one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldTree {
+    pub root: Option<Ptr>,
+    pub bytes: u64,
+}
+
+/// What a user is told of a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub id: SnapshotId,
+    pub name: String,
+    pub created: Timestamp,
+    /// See [`Snapshot::held_bytes`].
+    pub held_bytes: u64,
+}
+
+impl Snapshot {
+    pub fn summary(&self) -> Summary {
+        Summary { id: self.id, name: self.name.clone(), created: self.created, held_bytes: self.held_bytes() }
+    }
+
+    /// What deleting it gives back, once no earlier snapshot is left.
+    pub fn held_bytes(&self) -> u64 {
+        self.held.bytes.saturating_add(self.image_space.bytes())
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Snapshots {
+    /// Oldest first.
+    pub all: Vec<Snapshot>,
+    last_id: SnapshotId,
+    /// A held tree was damaged. So snapshots up to this one may use space that no tree lists.
+    pub unlisted: Option<SnapshotId>,
+}
+
+/// A journal record's change to the list.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Step {
+    /// Its image's space comes out of the pool.
+    Made(Snapshot),
+    Deleted(SnapshotId),
+    /// Held trees are replaced. A deleted snapshot whose tree is now empty leaves the list, and its image is released too.
+    Held {
+        trees: Vec<(SnapshotId, HeldTree)>,
+        /// From resting into the trees, and the other way.
+        held: ExtentSet,
+        released: ExtentSet,
+        /// The trees' own blocks.
+        space: Turnover,
+    },
+    /// This snapshot's held tree is damaged, and is dropped.
+    Unlisted(SnapshotId),
+    /// The free tree has been rebuilt, and has all that was [unlisted](Snapshots::unlisted).
+    Relisted,
+}
+
+/// What a node asks of the leader. Each is safe to repeat, and is answered with the snapshots that there are afterwards.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Request {
+    List,
+    Create { name: String, token: u64 },
+    Delete(SnapshotId),
+}
+
+/// Why a snapshot isn't made, deleted or opened. Nothing has changed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Problem {
+    #[error(
+        "a snapshot's name has 1 to {MAX_NAME} bytes, no `/` and no control character, and isn't `.` or `..`"
+    )]
+    BadName,
+    #[error("a snapshot named {0:?} exists already")]
+    Exists(String),
+    #[error("there is no snapshot named {0:?}")]
+    Missing(String),
+    #[error("the volume has {MAX_SNAPSHOTS} snapshots, which is the most; delete one")]
+    TooMany,
+    #[error("the volume is too full for another snapshot; delete one, or some files")]
+    NoSpace,
+    #[error(
+        "the volume has a `{DIRECTORY}` of its own in its root directory, where snapshots would appear; rename it first"
+    )]
+    DirectoryTaken,
+    #[error("a node has yet to save its changes, so no snapshot was made; try again, or see `shoal status`")]
+    NodeIsLate,
+    #[error("only root may make or delete a snapshot")]
+    NotRoot,
+    #[error("snapshots are read-only")]
+    ReadOnly,
+}
+
+pub fn check_name(name: &str) -> Result<(), Problem> {
+    let is_bad = matches!(name, "" | "." | "..")
+        || name.len() > MAX_NAME
+        || name.contains(|letter: char| letter == '/' || letter.is_control());
+    if is_bad { Err(Problem::BadName) } else { Ok(()) }
+}
+
+impl Snapshots {
+    /// Those that aren't deleted, oldest first.
+    pub fn live(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.all.iter().filter(|snapshot| !snapshot.is_deleted)
+    }
+
+    pub fn is_live(&self, id: SnapshotId) -> bool {
+        self.all.binary_search_by_key(&id, |it| it.id).is_ok_and(|at| !self.all[at].is_deleted)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Snapshot> {
+        self.live().find(|snapshot| snapshot.name == name)
+    }
+
+    /// The id for one more, if it may have this name.
+    pub fn admit(&self, name: &str) -> Result<SnapshotId, Problem> {
+        check_name(name)?;
+        if self.named(name).is_some() {
+            return Err(Problem::Exists(name.into()));
+        }
+        let mut ids = (self.last_id.next().0..u64::MAX).take(u16::MAX.into()).map(SnapshotId);
+        let unused = ids.find(|id| self.all.iter().all(|other| other.id.short() != id.short()));
+        unused.filter(|_| self.live().count() < MAX_SNAPSHOTS).ok_or(Problem::TooMany)
+    }
+
+    /// The list after `step`, unless that doesn't fit it.
+    pub(crate) fn after(mut self, step: &Step) -> Result<Self, Refusal> {
+        match step {
+            Step::Made(new) => {
+                let id = self.admit(&new.name).map_err(|problem| Refusal(problem.to_string()))?;
+                require!(new.id == id && new.held == HeldTree::default(), "snapshot {} isn't new", new.id);
+                self.last_id = id;
+                self.all.push(new.clone());
+            }
+            Step::Deleted(id) => self.find(*id)?.is_deleted = true,
+            Step::Held { trees, held, released, .. } => {
+                let before = self.held_bytes();
+                for (id, tree) in trees {
+                    self.find(*id)?.held = *tree;
+                    self.all.retain(|it| it.id != *id || !it.is_deleted || tree.root.is_some());
+                }
+                // It may come to less, since an extent that was freed twice is held once.
+                let balances =
+                    self.held_bytes() + u128::from(released.bytes()) <= before + u128::from(held.bytes());
+                require!(balances, "snapshots hold or release more than they were given");
+            }
+            Step::Unlisted(id) => {
+                self.find(*id)?.held = HeldTree::default();
+                self.unlisted = self.unlisted.max(Some(*id));
+            }
+            Step::Relisted => {
+                require!(self.using_unlisted().next().is_none(), "a snapshot still uses unlisted space");
+                self.unlisted = None;
+            }
+        }
+        Ok(self)
+    }
+
+    /// Those that may use space which no tree lists.
+    pub fn using_unlisted(&self) -> impl Iterator<Item = &Snapshot> {
+        self.live().filter(|snapshot| Some(snapshot.id) <= self.unlisted)
+    }
+
+    fn held_bytes(&self) -> u128 {
+        self.all.iter().map(|snapshot| u128::from(snapshot.held_bytes())).sum()
+    }
+
+    fn find(&mut self, id: SnapshotId) -> Result<&mut Snapshot, Refusal> {
+        self.all
+            .iter_mut()
+            .find(|it| it.id == id)
+            .ok_or_else(|| Refusal(format!("there is no snapshot {id}")))
+    }
+}

@@ -1,0 +1,103 @@
+//! Open directories of snapshots. Their names never change, so an offset is just a count.
+
+use std::collections::{HashMap, VecDeque};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+
+use fuser::{FileHandle, FileType, INodeNo, ReplyDirectory};
+use parking_lot::Mutex;
+use shoal_format::Ino;
+use shoal_node::{Error, Result};
+
+use super::{DIRECTORY, Located, Prefix, Snapshots};
+use crate::control::Conversation;
+use crate::convert;
+
+/// The most names in one reply, and so the most that a descriptor remembers.
+const BATCH: usize = 128;
+/// The offset after `.` and `..`.
+const DOTS: u64 = 2;
+
+type Shared = Arc<futures::lock::Mutex<Directory>>;
+
+/// The last handle, and those that are open.
+#[derive(Default)]
+pub struct Directories(Mutex<(u64, HashMap<u64, Shared>)>);
+
+#[derive(Default)]
+pub struct Directory {
+    /// The last reply's names, each with the offset after it. The kernel may have had room for only some.
+    given: VecDeque<(u64, Vec<u8>)>,
+    pub conversation: Conversation,
+}
+
+impl Directories {
+    pub fn open(&self) -> FileHandle {
+        let (last, all) = &mut *self.0.lock();
+        *last += 1;
+        all.insert(*last, Arc::default());
+        FileHandle(*last)
+    }
+
+    pub fn get(&self, handle: FileHandle) -> Result<Shared> {
+        self.0.lock().1.get(&handle.0).cloned().ok_or(Error::NotDir)
+    }
+
+    pub fn close(&self, handle: FileHandle) {
+        let closed = self.0.lock().1.remove(&handle.0);
+        drop(closed);
+    }
+}
+
+impl Snapshots {
+    pub(super) async fn read_dir(
+        &self,
+        dir: Ino,
+        handle: FileHandle,
+        offset: u64,
+        reply: &mut ReplyDirectory,
+    ) -> Result<()> {
+        // True once the reply is full.
+        let mut add = |ino: Ino, next: u64, kind, name: &[u8]| {
+            next > offset && reply.add(INodeNo(ino.0), next, kind, OsStr::from_bytes(name))
+        };
+        if add(dir, 1, FileType::Directory, b".") {
+            return Ok(());
+        }
+        if dir == DIRECTORY {
+            let mut is_full = add(Ino::ROOT, DOTS, FileType::Directory, b"..");
+            for snapshot in &*self.mounted.node.known_snapshots().await? {
+                let (root, next) = (Prefix::of(snapshot.id).join(Ino::ROOT)?, DOTS + snapshot.id.0);
+                is_full = is_full || add(root, next, FileType::Directory, snapshot.name.as_bytes());
+            }
+            return Ok(());
+        }
+
+        let Located { id, view, ino } = self.locate(dir).await?;
+        let prefix = Prefix::of(id);
+        let parent = if ino == Ino::ROOT { DIRECTORY } else { prefix.join(view.parent(ino).await?)? };
+        if add(parent, DOTS, FileType::Directory, b"..") {
+            return Ok(());
+        }
+        let directory = self.directories.get(handle)?;
+        let given = &mut directory.lock().await.given;
+        given.retain(|(next, _)| *next <= offset);
+        loop {
+            given.drain(..given.len().saturating_sub(1));
+            let (at, after) = given.back().map_or((DOTS, None), |(next, name)| (*next, Some(&name[..])));
+            let names = view.list(&mut Default::default(), ino, after, BATCH).await?;
+            let is_enough = names.is_empty() || at + names.len() as u64 > offset;
+            for (next, (name, entry)) in (at + 1..).zip(names) {
+                if add(prefix.join(entry.ino)?, next, convert::kind(entry.file_type), &name) {
+                    break;
+                }
+                given.push_back((next, name));
+            }
+            if is_enough {
+                return Ok(());
+            }
+            shoal_env::yield_now().await;
+        }
+    }
+}

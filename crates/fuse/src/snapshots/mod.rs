@@ -1,0 +1,125 @@
+//! `.snapshots`, and all beneath it.
+//!
+//! Requests for these inodes (`numbers`) are taken out (`router`) before the rest of the mount sees them. Nothing here
+//! ever changes, so none of its care for what the kernel keeps is needed: the kernel may keep names, attributes and pages.
+//! Only a snapshot's own name is asked for at each use, since it can be deleted.
+
+mod directories;
+mod manage;
+mod numbers;
+mod router;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{FileAttr, Generation, ReplyEntry};
+use shoal_format::{Ino, SnapshotId};
+use shoal_node::{Attr, Error, Node, Result};
+
+use self::directories::Directories;
+pub use self::manage::{create_snapshot, delete_snapshot, snapshots};
+pub use self::numbers::Prefix;
+use self::numbers::{DIRECTORY, InUse};
+pub use self::router::Router;
+use crate::convert;
+use crate::mounted::Mounted;
+
+/// For how long the kernel may go by what it was told. Only that of a deleted snapshot ever runs out to any purpose.
+const KEPT_FOR: &Duration = &Duration::from_secs(60);
+
+struct Snapshots {
+    mounted: Arc<Mounted>,
+    in_use: InUse,
+    directories: Directories,
+}
+
+/// A file of a snapshot.
+struct Located {
+    id: SnapshotId,
+    view: Node,
+    ino: Ino,
+}
+
+impl Located {
+    fn show(&self, attr: Attr) -> Result<FileAttr> {
+        Ok(convert::attr(&Attr { ino: Prefix::of(self.id).join(attr.ino)?, ..attr }))
+    }
+}
+
+fn attr_of_directory() -> FileAttr {
+    FileAttr { kind: fuser::FileType::Directory, perm: 0o555, ..convert::unknown_file(DIRECTORY) }
+}
+
+/// Answers a lookup of `.snapshots` that has found no file. None can be given that name.
+pub fn send_directory(reply: ReplyEntry) {
+    reply.entry(KEPT_FOR, &attr_of_directory(), Generation(0));
+}
+
+/// For a search from `top`: what its hits' numbers get, and that directory's own number.
+pub fn split_top(top: Ino) -> Result<(Prefix, Ino)> {
+    const WHICH: Error = Error::Invalid("name one snapshot, as in .snapshots/NAME");
+    if top == DIRECTORY { Err(WHICH) } else { Ok(Prefix::split(top)) }
+}
+
+impl Snapshots {
+    async fn locate(&self, ino: Ino) -> Result<Located> {
+        let (node, (prefix, ino)) = (&self.mounted.node, Prefix::split(ino));
+        let id = match self.in_use.snapshot(prefix) {
+            Some(id) => id,
+            // By a file handle. The kernel will compare its generation.
+            None => {
+                let all = node.known_snapshots().await?;
+                all.iter().map(|it| it.id).find(|id| Prefix::of(*id) == prefix).ok_or(Error::Stale)?
+            }
+        };
+        Ok(Located { id, view: node.open_snapshot(id).await?, ino })
+    }
+
+    async fn root_of(&self, name: &[u8]) -> Result<Located> {
+        let node = &self.mounted.node;
+        let found =
+            node.known_snapshots().await?.iter().find(|it| it.name.as_bytes() == name).map(|it| it.id);
+        let id = found.ok_or(Error::NotFound)?;
+        Ok(Located { id, view: node.open_snapshot(id).await?, ino: Ino::ROOT })
+    }
+
+    async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {
+        let (from, name) = match (dir, name) {
+            (DIRECTORY, b".") => return Ok((attr_of_directory(), Generation(0))),
+            (DIRECTORY, name) => (self.root_of(name).await?, &b"."[..]),
+            _ => (self.locate(dir).await?, name),
+        };
+        let Located { id, ref view, ino } = from;
+        let shown = from.show(match name {
+            b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), Generation(0))),
+            b".." => view.find(view.parent(ino).await?).await?,
+            b"." => view.find(ino).await?,
+            _ => view.lookup(ino, name).await?,
+        })?;
+        self.in_use.count_lookup(id).map(|()| (shown, Generation(id.0)))
+    }
+
+    async fn attr(&self, ino: Ino) -> Result<FileAttr> {
+        if ino == DIRECTORY {
+            return Ok(attr_of_directory());
+        }
+        let file = self.locate(ino).await?;
+        file.show(file.view.stat(file.ino).await?)
+    }
+
+    async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        if ino == DIRECTORY {
+            return Err(Error::NoAttribute);
+        }
+        let Located { view, ino, .. } = self.locate(ino).await?;
+        view.get_xattr(ino, name).await
+    }
+
+    async fn xattr_names(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
+        if ino == DIRECTORY {
+            return Ok(Vec::new());
+        }
+        let Located { view, ino, .. } = self.locate(ino).await?;
+        view.list_xattrs(ino).await
+    }
+}
