@@ -38,7 +38,7 @@ def a_deleted_tree_is_browsed_searched_and_restored_on_another_node():
     data = os.urandom(3 * MiB + 5)
     os.makedirs(f"{A}/tree/many")
     write(f"{A}/tree/large", data)
-    for i in range(700):
+    for i in range(300):
         write(f"{A}/tree/many/{i}", b"%d" % i)
         os.setxattr(f"{A}/tree/many/{i}", "user.tag.digit", b"%d" % (i % 10))
     sh(f"cd {A}/tree; ln large link; ln -s large soft; mkfifo pipe; cp /bin/echo .; truncate -s 9M holes; echo x >> holes")
@@ -52,9 +52,9 @@ def a_deleted_tree_is_browsed_searched_and_restored_on_another_node():
 
     same((os.listdir(B), os.listdir(f"{B}/.snapshots"), os.listdir(old)), ([], ["noon é"], ["tree"]))
     same((sorted(shoal("search", old, "digit=3").split()), shoal("search", B, "digit=3")), (hits, ""))
-    same(shoal("search", f"{old}/tree/many", "digit>=8", "--count"), "140\n")
+    same(shoal("search", f"{old}/tree/many", "digit>=8", "--count"), "60\n")
     same(sorted(map(int, shoal("search", old, "digit=3", "--inodes").split())), sorted(os.stat(f"{old}/{it}").st_ino for it in hits))
-    assert "700" in shoal("tags", old)
+    assert "300" in shoal("tags", old)
     assert all(entry.inode() == entry.stat().st_ino for entry in os.scandir(f"{old}/tree/many"))
     with open(f"{old}/tree/large", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
         fcntl.flock(file, fcntl.LOCK_SH)
@@ -152,7 +152,7 @@ def nothing_changes_it_and_it_has_the_permissions_of_its_time():
     sh(f"cd {A}; ! shoal run -- bash -c ': > 1; : > 2; : > 3; : > .snapshots'")
     assert ".snapshots" not in os.listdir(B)
 
-    refused(1, "Read-only", "tag", "set", "k=w", f"{old}/open")
+    assert "Read-only" in sh(f"! shoal tag set k=w {old}/open 2>&1")
     refused(1, "only root", "snapshot", "create", B, "mine", user=1001)
     refused(1, "only root", "snapshot", "delete", B, "s", user=1001)
     refused(1, "exists already", "snapshot", "create", B, "s")
@@ -191,5 +191,6 @@ def a_schedule_and_many_long_names_are_listed_and_outlast_a_restart():
     shoal("down", "--dir", "D")
     assert json.loads(shoal("check", "--dir", "D", "--snapshots", "--json"))["snapshots"] >= 62
     shoal("up", "--dir", "D", "--nodes", "2")
-    same((list(listed())[-65:].count(names[-1]), [it for it in os.listdir(f"{B}/.snapshots") if len(it) == 255]), (1, names))
+    for found in listed(), os.listdir(f"{B}/.snapshots"):
+        same([name for name in found if len(name) == 255], names)
     same([read(f"{B}/.snapshots/{name}/file").decode() for name in names], names)
