@@ -8,6 +8,7 @@ import stat
 import struct
 
 import layout
+import snapshots
 import syscalls
 from client import Failed
 from jobs import change, count_tags, create, empty, entries, find, get, get_attribute, get_tag, listing, mapping, move, put
@@ -129,6 +130,7 @@ def read_back(c):
     steps += [(read_word, (f"locks/{kind}.counter", f"counter:{kind}", 0)) for kind in layout.LOCKS]
     steps += [(read_cells, path) for path in layout.CELLS] + [(walk, top) for top in ["pool", "gates", "race", "alone", *layout.TOPS]]
     steps += [(read_log, f"logs/{epoch}.{size}") for epoch in range(c.epochs) for size in layout.LOG_ENTRY]
+    steps += [(snapshots.read_snapshots, None)]
     queries = [["has", "g"], ["=", "c", "red"], ["prefix", "g", "1"], ["range", "n", 0, 1 << 60], ["and", ["has", "g"], ["not", ["has", "n"]]]]
     searches = [(find, query) for query in queries] + [(count_tags, ".")]
     for step, argument in steps + searches + [(compact, os.environ["CONFIG"])] + searches:

@@ -66,11 +66,14 @@ CREWS = {
     "auditor": dict(look_back=1),
     "awaiter": dict(fill_and_await=1),
     "toucher": dict(probe=1),
+    "snapshotter": dict(make_snapshot=1),
+    "historian": dict(read_snapshot=1),
     "library": dict(node_write=20, node_ingest=0.5, node_look=30, node_read_replaced=10, node_retag=14, node_remove=8, node_sync=2, node_search=5),
 }  # fmt: skip
 SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3, "dealer": 0.1, "claimer": 0.1, "guard": 0.3, "squatter": 0.1,
           "ouster": 0.1, "borrower": 0.1, "trier": 3, "annotator": 0.1, "asker": 100, "keeper": 10, "intruder": 0.1, "onlooker": 0.1, "patcher": 3, "mover": 2,
-          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1, "puncher": 0.1, "plugger": 0.1, "direct_reader": 0.1, "disturber": 0.1, "auditor": 200, "toucher": 40}  # fmt: skip
+          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1, "puncher": 0.1, "plugger": 0.1, "direct_reader": 0.1, "disturber": 0.1, "auditor": 200, "toucher": 40,
+          "snapshotter": 40, "historian": 40}  # fmt: skip
 WITHOUT_ROOT = CREWS | {"cells": CREWS["cells"] | dict(turn_gate=0)}
 
 # Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
@@ -102,7 +105,8 @@ LEAST = dict(
 
 # These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
 RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
-        "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount"}  # fmt: skip
+        "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount",
+        "snapshot-holds", "snapshot-fixed", "snapshot-lasts"}  # fmt: skip
 
 
 @dataclass
@@ -239,6 +243,9 @@ PROFILES = {
                        size="64MiB", stores=1, least_secs=40, seats=(["awaiter"], ["toucher"]), aims=dict(leader=1), faults=dict(kill=1), gap=20, at_once=1),
     "ingests": Profile("library nodes ingest the same names at once", ("python",), is_narrow=True, nodes=2, libraries=3, seats=LIGHT, gap=5, at_once=1,
                        crews=CREWS | {"library": CREWS["library"] | dict(node_ingest_same=40)}, aims=dict(library=2, leader=2, store=1)),
+    "snapshots": Profile("snapshots are made, read and deleted, and space is reused at once", ("snapshot-holds", "snapshot-fixed", "snapshot-lasts"), is_narrow=True, nodes=4, size="1GiB",
+                         stores=2, settings=SMALL, reaches=("snapshot_bytes_held", "snapshot_bytes_handed_down", "snapshot_bytes_released", "bytes_reused"), gap=4, at_once=1,
+                         seats=(BUSY + ["snapshotter"], ["cells", "mapper", "files", "historian"], QUIET, ["snapshotter", "historian"])),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip

@@ -14,10 +14,11 @@ import layout
 import library
 import rivals
 import rooms
+import snapshots
 import syscalls
 from client import Client, Failed
 
-JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(edges) | vars(library)
+JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(edges) | vars(library) | vars(snapshots)
 
 
 def become(user, group):

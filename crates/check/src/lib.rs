@@ -160,7 +160,7 @@ async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Re
         index_bytes: segments.map(|segment| segment.space.bytes()).sum(),
         data_bytes: first.totals.data_bytes,
         snapshots: snapshots.live().count() as u64,
-        snapshot_bytes: snapshots.all.iter().fold(0, |sum, it| sum.saturating_add(it.held_bytes())),
+        snapshot_bytes: snapshots.held_bytes(),
         problems,
         unlisted,
     })

@@ -37,6 +37,9 @@ pub struct Status {
     pub tags: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
+    pub snapshots: u64,
+    /// The part of the used space that only they use, deleted ones included.
+    pub snapshot_bytes: u64,
     /// An earlier release left the volume without the reserve that changing it takes. Adding a disk ends that.
     pub is_read_only: bool,
     /// The volume's features that are on.

@@ -86,6 +86,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tier.compacting |= file.is_unfinished();
         tier.unmoved += file.unmoved.count.max(0) as u64;
     }
+    let snapshots = published.state.snapshots();
     Status {
         leader: reporter.address.clone(),
         term: reporter.term,
@@ -105,6 +106,8 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tags: catalog.ledgers.tags.count.max(0) as u64,
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
+        snapshots: snapshots.live().count() as u64,
+        snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
         traffic,

@@ -122,6 +122,8 @@ fn leader(page: &mut Page, status: &Status) {
     page.gauge("shoal_tags", "Tags on them", status.tags);
     page.gauge("shoal_volume_size_bytes", "Space for files, the reserve aside", status.total_bytes);
     page.gauge("shoal_volume_free_bytes", "What is left of it", status.free_bytes);
+    page.gauge("shoal_volume_snapshots", "The volume's snapshots", status.snapshots);
+    page.gauge("shoal_volume_snapshot_bytes", "The space that only snapshots use", status.snapshot_bytes);
 
     page.gauge(
         "shoal_backlog_pressure",

@@ -93,7 +93,15 @@ pub fn members(status: &Status) -> String {
 pub fn volume(status: &Status) -> String {
     let [inodes, tags] = [status.inodes, status.tags].map(|number| count(number as f64));
     let [used, total] = [status.total_bytes.saturating_sub(status.free_bytes), status.total_bytes].map(bytes);
-    format!("{inodes} inodes, {tags} tags; {used} used of {total}, {:.0}% free", 100.0 * free_share(status))
+    let snapshots = match (status.snapshots, bytes(status.snapshot_bytes)) {
+        (0, _) => String::new(),
+        (1, held) => format!("; a snapshot holds {held}"),
+        (count, held) => format!("; {count} snapshots hold {held}"),
+    };
+    format!(
+        "{inodes} inodes, {tags} tags; {used} used of {total}, {:.0}% free{snapshots}",
+        100.0 * free_share(status)
+    )
 }
 
 fn free_share(status: &Status) -> f64 {

@@ -200,7 +200,7 @@ impl Snapshots {
                 }
                 // It may come to less, since an extent that was freed twice is held once.
                 let balances =
-                    self.held_bytes() + u128::from(released.bytes()) <= before + u128::from(held.bytes());
+                    self.held_bytes().saturating_add(released.bytes()) <= before.saturating_add(held.bytes());
                 require!(balances, "snapshots hold or release more than they were given");
             }
             Step::Unlisted(id) => {
@@ -220,8 +220,8 @@ impl Snapshots {
         self.live().filter(|snapshot| Some(snapshot.id) <= self.unlisted)
     }
 
-    fn held_bytes(&self) -> u128 {
-        self.all.iter().map(|snapshot| u128::from(snapshot.held_bytes())).sum()
+    pub fn held_bytes(&self) -> u64 {
+        self.all.iter().map(Snapshot::held_bytes).fold(0, u64::saturating_add)
     }
 
     fn find(&mut self, id: SnapshotId) -> Result<&mut Snapshot, Refusal> {

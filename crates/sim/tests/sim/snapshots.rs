@@ -2,8 +2,8 @@
 //!
 //! The audit reads every snapshot that is left, through a node and by the checker.
 
-use rand::seq::SliceRandom;
 use shoal_env::Mark;
+use shoal_format::settings::Deferral;
 use shoal_format::snapshot::Problem;
 use shoal_format::wire::Order;
 use shoal_sim::model::Op;
@@ -55,7 +55,11 @@ async fn churn(node: &Client) {
 
 /// Large enough to have a free tree.
 fn with_free_tree() -> Shape {
-    Shape { disk_bytes: 160 * MIB, settings: Settings { pool_bytes: 0, ..small().settings }, ..small() }
+    Shape {
+        disk_bytes: 160 * MIB,
+        settings: Settings { pool_bytes: 0, page_bytes: 4096, ..small().settings },
+        ..small()
+    }
 }
 
 #[test]
@@ -85,10 +89,11 @@ fn a_snapshot_holds_only_what_it_uses_and_hands_down_what_an_earlier_one_does() 
 
 #[test]
 fn a_volume_whose_reserve_snapshots_have_used_up_can_delete_them_and_go_on() {
-    let settings = Settings { page_bytes: 2048, list_entries: 1024, ..small().settings };
+    let settings =
+        Settings { page_bytes: 1600, deferral: Deferral::Never, list_entries: 1024, ..small().settings };
     play(0..2, Shape { settings, ..small() }, async |cluster, [node]| {
         let mut random = cluster.world.random();
-        let mut names = Vec::from_iter((0..9000).map(hashed));
+        let names = Vec::from_iter((0..9000).map(hashed));
         for name in &names {
             let ino = tagged_file(&node, name).await;
             node.write(ino, 0, Blob::noise(&mut random, 500)).await.unwrap();
@@ -102,7 +107,7 @@ fn a_volume_whose_reserve_snapshots_have_used_up_can_delete_them_and_go_on() {
 
         // Each deletion now has a leaf rewritten, and gives nothing back.
         node.judge.model.lock().may_be_full = true;
-        names.shuffle(&mut random);
+        let mut names = Vec::from_iter(names.into_iter().step_by(3));
         loop {
             let name = names.pop().expect("the reserve runs out first");
             if cluster.promptly("a deletion", node.call(Op::Unlink((Ino::ROOT, name)))).await.is_err() {
@@ -247,6 +252,7 @@ fn the_space_of_a_damaged_held_tree_is_kept_while_a_snapshot_uses_it_and_then_co
 /// No audit can pass on such a volume.
 #[test]
 fn a_file_that_was_given_up_stays_in_an_earlier_snapshot_though_the_free_tree_is_rebuilt() {
+    let mut has_ended = false;
     let outcome = Cluster::run(0, with_free_tree(), async |cluster| {
         let node = cluster.join(0).await.unwrap();
         let ino = large_file(&node, "file", 1).await;
@@ -272,7 +278,8 @@ fn a_file_that_was_given_up_stays_in_an_earlier_snapshot_though_the_free_tree_is
         assert_eq!(cluster.world.count(Mark::FreeTreeRebuilt), 1);
         assert!(state(cluster).await.accounts.free_bytes() < before.free_bytes() + MIB / 2);
         node.read_snapshot(cluster, &name, 1).await.unwrap();
+        has_ended = true;
     });
-    // That is looked for last, and is a bug in any other run.
-    assert_eq!(outcome.failure.as_deref(), Some("DamageFound happened"));
+    // That is a bug in any other run, and hides other failures.
+    assert_eq!((has_ended, outcome.failure.as_deref()), (true, Some("DamageFound happened")));
 }
