@@ -153,6 +153,7 @@ impl Error {
                 Problem::NoSpace => libc::ENOSPC,
                 Problem::NodeIsLate => libc::EAGAIN,
                 Problem::NotRoot => libc::EPERM,
+                Problem::Deleted => libc::ESTALE,
                 Problem::ReadOnly => libc::EROFS,
             },
             Error::Deadlock => libc::EDEADLK,

@@ -11,6 +11,7 @@ use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::shard::{MainTree, TreeUpdate};
+use shoal_format::snapshot::Problem;
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange, Settings, Slot};
 use tracing::error;
@@ -248,7 +249,7 @@ impl State {
         match &self.ending {
             None => Ok(()),
             Some(Ending::Left) => Err(Error::Left),
-            Some(Ending::Deleted) => Err(Error::Stale),
+            Some(Ending::Deleted) => Err(Problem::Deleted.into()),
             Some(Ending::Failed(error)) => Err(error.clone()),
         }
     }

@@ -49,7 +49,8 @@ impl Client {
         let (id, env) = (self.node.find_snapshot(name).await?, self.node.env());
         let (view, list) = (self.node.open_snapshot(id).await?, self.node.known_snapshots().await?);
         let volume = Volume::open(&cluster.devices(env), Access::Observer, 0).await?;
-        let (image, _) = read_image(&volume, list.iter().find(|it| it.id == id).ok_or(Error::Stale)?).await?;
+        let (image, _) =
+            read_image(&volume, list.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await?;
         let tree = self.judge.model.lock().tree_of_snapshot(name, &image.accounts);
 
         let files = Vec::from_iter(tree.files.iter().filter(|(_, file)| !file.names.is_empty()));
@@ -85,7 +86,7 @@ pub async fn operate(cluster: &Arc<Cluster>, plan: &Arc<Plan>) {
             match outcome {
                 Some(Ok(())) => return,
                 // An earlier operator's deletion may land after its death. The list says if that wasn't so.
-                None | Some(Err(Error::Stale | Error::Snapshot(Problem::Missing(_)))) => {}
+                None | Some(Err(Error::Snapshot(Problem::Deleted | Problem::Missing(_)))) => {}
                 Some(Err(Error::Disk(shoal_disk::Error::Unreachable { .. }))) => {}
                 Some(Err(error)) => client.judge.rule(|model| model.failed(client.id, &error)),
             }

@@ -144,8 +144,10 @@ pub enum Problem {
     DirectoryTaken,
     #[error("a node has yet to save its changes, so no snapshot was made; try again, or see `shoal status`")]
     NodeIsLate,
-    #[error("only root may make or delete a snapshot")]
+    #[error("only root may make or delete a snapshot (in a container, with CAP_SYS_ADMIN)")]
     NotRoot,
+    #[error("the snapshot has been deleted")]
+    Deleted,
     #[error("snapshots are read-only")]
     ReadOnly,
 }

@@ -1,6 +1,6 @@
 //! Open directories of snapshots. Their names never change, so an offset is just a count.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use super::{DIRECTORY, Located, Prefix, Snapshots};
 use crate::control::Conversation;
 use crate::convert;
 
-/// The most names in one reply, and so the most that a descriptor remembers.
-const BATCH: usize = 128;
+/// The most names in one reply.
+const BATCH: usize = 256;
 /// The offset after `.` and `..`.
 const DOTS: u64 = 2;
 
@@ -27,8 +27,8 @@ pub struct Directories(Mutex<(u64, HashMap<u64, Shared>)>);
 
 #[derive(Default)]
 pub struct Directory {
-    /// The last reply's names, each with the offset after it. The kernel may have had room for only some.
-    given: VecDeque<(u64, Vec<u8>)>,
+    /// Where it began and ended: after how many names, and which. The kernel may have had room for only some.
+    last_reply: [(u64, Vec<u8>); 2],
     pub conversation: Conversation,
 }
 
@@ -80,19 +80,19 @@ impl Snapshots {
         if add(parent, DOTS, FileType::Directory, b"..") {
             return Ok(());
         }
-        let directory = self.directories.get(handle)?;
-        let given = &mut directory.lock().await.given;
-        given.retain(|(next, _)| *next <= offset);
+        let (directory, position) = (self.directories.get(handle)?, offset.saturating_sub(DOTS));
+        let [first, last] = &mut directory.lock().await.last_reply;
         loop {
-            given.drain(..given.len().saturating_sub(1));
-            let (at, after) = given.back().map_or((DOTS, None), |(next, name)| (*next, Some(&name[..])));
+            *first =
+                [&*last, &*first].into_iter().find(|(at, _)| *at <= position).cloned().unwrap_or_default();
+            let after = Some(&first.1[..]).filter(|name| !name.is_empty());
             let names = view.list(&mut Default::default(), ino, after, BATCH).await?;
-            let is_enough = names.is_empty() || at + names.len() as u64 > offset;
-            for (next, (name, entry)) in (at + 1..).zip(names) {
-                if add(prefix.join(entry.ino)?, next, convert::kind(entry.file_type), &name) {
+            let is_enough = names.is_empty() || first.0 + names.len() as u64 > position;
+            for (count, (name, entry)) in (first.0 + 1..).zip(names) {
+                if add(prefix.join(entry.ino)?, DOTS + count, convert::kind(entry.file_type), &name) {
                     break;
                 }
-                given.push_back((next, name));
+                *last = (count, name);
             }
             if is_enough {
                 return Ok(());

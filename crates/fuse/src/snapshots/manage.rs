@@ -31,8 +31,11 @@ type Answer = Result<Vec<Summary>, (i32, String)>;
 pub async fn answer(node: &Node, asker: Asker, packet: &[u8]) -> Result<Vec<u8>> {
     let (ask, _) =
         codec::decode_front(packet, "request").map_err(|_| Error::Invalid("a malformed request"))?;
-    // An ordinary user who runs the node has the cluster's keys, and could do it anyway.
-    let may_change = || asker.is_root() || !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw();
+    // A container's root may have been given only one directory. An ordinary user who runs the node has the cluster's keys, and could do it anyway.
+    let may_change = || {
+        asker.is_root() && asker.may_unmount()
+            || !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw()
+    };
     let outcome = match ask {
         Ask::List { after } => node
             .snapshots()

@@ -119,7 +119,7 @@ impl Node {
         self.core.manage_snapshots(request).await.map(drop)
     }
 
-    /// Its views fail from then on, with [`Error::Stale`].
+    /// Its views fail from then on, with [`Problem::Deleted`].
     pub async fn delete_snapshot(&self, name: &str) -> Result<()> {
         let id = self.find_snapshot(name).await?;
         self.core.manage_snapshots(Request::Delete(id)).await?;
@@ -147,12 +147,15 @@ impl Node {
     pub async fn open_snapshot(&self, id: SnapshotId) -> Result<Node> {
         loop {
             let list = self.known_snapshots().await?;
-            let place = list.binary_search_by_key(&id, |it| it.id).map_err(|_| Error::Stale)?;
+            let place = list.binary_search_by_key(&id, |it| it.id).map_err(|_| Problem::Deleted)?;
             if let Some(core) = self.core.with(|state| state.snapshots.reopen(id)) {
                 return Ok(Node { core, ..self.clone() });
             }
-            let (image, _) = Box::pin(read_image(&self.core.volume, &list[place])).await?;
-            let view = self.core.view_of(image, self.core.wait(|state| state.life.clone()).await?);
+            let image = Box::pin(read_image(&self.core.volume, &list[place])).await;
+            if image.is_err() && self.snapshots().await?.iter().all(|it| it.id != id) {
+                return Err(Problem::Deleted.into());
+            }
+            let view = self.core.view_of(image?.0, self.core.wait(|state| state.life.clone()).await?);
             self.core.with(|State { snapshots, .. }| {
                 snapshots.reopen(id).is_none().then(|| snapshots.note_use(id, &view))
             });

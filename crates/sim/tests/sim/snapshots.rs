@@ -162,7 +162,7 @@ fn a_view_refuses_changes_and_ends_with_its_snapshot() {
         assert_eq!(view.read(ino, 0, 9).await.unwrap(), "file");
         node.delete_snapshot(&name).await.unwrap();
         cluster.world.sleep(SECOND).await;
-        assert_eq!(view.read(ino, 0, 9).await, Err(Error::Stale));
+        assert_eq!(view.read(ino, 0, 9).await, Err(Problem::Deleted.into()));
     });
 }
 

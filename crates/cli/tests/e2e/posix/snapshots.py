@@ -155,6 +155,7 @@ def nothing_changes_it_and_it_has_the_permissions_of_its_time():
     assert "Read-only" in sh(f"! shoal tag set k=w {old}/open 2>&1")
     refused(1, "only root", "snapshot", "create", B, "mine", user=1001)
     refused(1, "only root", "snapshot", "delete", B, "s", user=1001)
+    assert "only root" in sh(f"! setpriv --bounding-set -sys_admin shoal snapshot delete {B} s 2>&1")
     refused(1, "exists already", "snapshot", "create", B, "s")
     refused(1, "no snapshot named", "snapshot", "delete", B, "t")
     refused(1, "not a directory of a Shoal mount", "snapshot", "list", "/")
