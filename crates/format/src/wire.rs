@@ -25,7 +25,8 @@ use crate::spread::LockMap;
 use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
 use crate::{
-    CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, TreeVersion, VolumeId,
+    CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, SnapshotId, Tag, Term, TreeVersion,
+    VolumeId,
 };
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
@@ -309,7 +310,7 @@ pub enum Notice {
     /// A snapshot is about to be made. Every node commits, and then answers. If it `is_binding`, a silent one that may have changes is fenced.
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
-    Snapshots,
+    Snapshots { newest: Option<SnapshotId> },
 }
 
 /// A file can't have both at once.
@@ -693,6 +694,7 @@ pub struct News {
     pub is_read_only: bool,
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
+    pub newest_snapshot: Option<SnapshotId>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

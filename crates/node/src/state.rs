@@ -256,6 +256,7 @@ impl State {
 
     pub fn hear(&mut self, news: News) {
         self.adopt(&news.main);
+        self.note_newest_snapshot(news.newest_snapshot);
         if let Some((life, written)) = self.life.as_ref().zip(news.written) {
             life.volume.arbiter().hear(written);
         }

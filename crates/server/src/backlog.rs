@@ -146,6 +146,7 @@ impl Backlog {
             is_any_away: !published.state.away.is_empty(),
             is_read_only: budget.sizes.is_read_only,
             has_long_items: self.long_items.are_waiting(),
+            newest_snapshot: self.allocator.newest_snapshot(),
         }
     }
     /// From 0 to [`News::STOP`].

@@ -52,6 +52,11 @@ impl Snapshotter {
         self.members.with_roster(post).answered().await;
     }
 
+    async fn announce(&self) {
+        let newest = self.list().newest();
+        self.tell_all(Notice::Snapshots { newest }).await;
+    }
+
     async fn create(&self, name: String, maker: Maker) -> Result<(), Problem> {
         let list = self.list();
         if list.named(&name).is_none_or(|made| made.maker != maker) {
@@ -67,7 +72,7 @@ impl Snapshotter {
             self.allocator.make_snapshot(name.clone(), maker).await?;
             info!(event = "snapshot_made", name, "made a snapshot");
         }
-        self.tell_all(Notice::Snapshots).await;
+        self.announce().await;
         Ok(())
     }
 
@@ -76,7 +81,7 @@ impl Snapshotter {
         // Refused only if it has gone altogether.
         let _ = self.journal.append(Record::Snapshots(Step::Deleted(id))).await;
         name.inspect(|name| info!(event = "snapshot_deleted", name, "deleted a snapshot"));
-        self.tell_all(Notice::Snapshots).await;
+        self.announce().await;
         // Whoever deletes one to make room will write next. Most give their space back at once.
         let until = self.env.now() + 4 * self.settings.heartbeat;
         while self.env.now() < until && self.list().all.iter().any(|it| it.id == id) {

@@ -165,6 +165,10 @@ impl Snapshots {
         self.all.iter().filter(|snapshot| !snapshot.is_deleted)
     }
 
+    pub fn newest(&self) -> Option<SnapshotId> {
+        self.live().next_back().map(|it| it.id)
+    }
+
     pub fn is_live(&self, id: SnapshotId) -> bool {
         self.all.binary_search_by_key(&id, |it| it.id).is_ok_and(|at| !self.all[at].is_deleted)
     }

@@ -83,8 +83,8 @@ impl Snapshots {
         let (directory, position) = (self.directories.get(handle)?, offset.saturating_sub(DOTS));
         let [first, last] = &mut directory.lock().await.last_reply;
         loop {
-            *first =
-                [&*last, &*first].into_iter().find(|(at, _)| *at <= position).cloned().unwrap_or_default();
+            let known = [&*last, &*first].into_iter().find(|(at, _)| *at <= position).cloned();
+            *first = known.unwrap_or_default();
             let after = Some(&first.1[..]).filter(|name| !name.is_empty());
             let names = view.list(&mut Default::default(), ino, after, BATCH).await?;
             let is_enough = names.is_empty() || first.0 + names.len() as u64 > position;

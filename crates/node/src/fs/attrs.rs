@@ -280,8 +280,9 @@ impl Node {
         Ok(self.core.with(|state| {
             state.drain_rings();
             let changes = || state.items.uncommitted();
+            let freeing = changes().filter(|_| state.news.newest_snapshot.is_none());
             let free_bytes =
-                state.news.free_bytes + changes().map(|changes| changes.freed.bytes()).sum::<u64>();
+                state.news.free_bytes + freeing.map(|changes| changes.freed.bytes()).sum::<u64>();
             Usage {
                 total_bytes: state.news.total_bytes,
                 free_bytes: free_bytes

@@ -263,7 +263,7 @@ impl Node {
                         let file = File::load(txn, ino, Intent::Pass)?;
                         is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
                         let holes = holes_within(txn, &file, &plan.bytes)?;
-                        match txn.state.set_aside_for_holes(ino, &holes) {
+                        match txn.state.set_aside_for_pages(ino, &plan.bytes, &holes) {
                             Err(_) if is_in_inode && (is_refused || txn.state.news.room.adding == 0) => {
                                 if !txn.state.give_on_credit(ino, may_store) {
                                     return Err(Error::NoSpace.into());

@@ -56,7 +56,8 @@ impl State {
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
-            Notice::Snapshots => {
+            Notice::Snapshots { newest } => {
+                self.note_newest_snapshot(newest);
                 self.drop_snapshot_list();
                 false
             }

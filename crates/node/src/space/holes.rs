@@ -8,15 +8,19 @@
 //! had bytes, those may have compressed better. So its page counts as a hole, and is written back to the sector once
 //! the tree has no room to grow. If no sector is to be had, the page is given out on [credit](super::credit).
 //!
+//! While there are snapshots, a sector that is replaced may stay held. So every such page then has one set aside, and
+//! those that the kernel got before the newest snapshot are taken back.
+//!
 //! Invariant: the data space at hand is at least what is set aside.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
+use shoal_format::{Ino, SnapshotId};
 
+use crate::locks::PageUse;
 use crate::state::State;
 use crate::txn::{Effect, Step};
 
@@ -29,12 +33,17 @@ const LEAST_BYTES: u64 = 8 << 20;
 pub struct Holes {
     files: BTreeMap<Ino, Sectors>,
     count: u64,
+    newest_snapshot: Option<SnapshotId>,
+    /// Files whose pages are older than that, and are yet to be revoked.
+    outdated: Vec<Ino>,
 }
 
 #[derive(Default)]
 struct Sectors {
     numbers: RangeSet<u64>,
     count: u64,
+    /// Those of them that are no holes, but may be a snapshot's.
+    stored: RangeSet<u64>,
 }
 
 impl Holes {
@@ -48,13 +57,46 @@ impl Holes {
             .sum()
     }
 
+    /// The same, but only those that the file has no sector for.
+    pub fn true_holes_within(&self, ino: Ino, numbers: &Range<u64>) -> u64 {
+        let Some(file) = self.files.get(&ino) else { return 0 };
+        file.stored.gaps(numbers).map(|unstored| self.count_within(ino, &unstored)).sum()
+    }
+
     pub fn overlapping(&self, ino: Ino, numbers: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
         self.files.get(&ino).into_iter().flat_map(move |holes| holes.numbers.overlapping(numbers)).cloned()
     }
 }
 
 impl State {
-    /// For pages that the kernel is about to get, and could store to.
+    /// For pages that the kernel is about to get, and could store to. `holes` are in order.
+    pub fn set_aside_for_pages(&mut self, ino: Ino, bytes: &Range<u64>, holes: &[u64]) -> Step<()> {
+        if self.purse.holes.newest_snapshot.is_none() {
+            return self.set_aside_for_holes(ino, holes);
+        }
+        let numbers = bytes.start / SECTOR..bytes.end.div_ceil(SECTOR);
+        let stored = Vec::from_iter(numbers.filter(|number| holes.binary_search(number).is_err()));
+        self.set_aside_for_holes(ino, &[holes, &stored].concat())?;
+        if let Some(file) = self.purse.holes.files.get_mut(&ino) {
+            file.stored.extend(stored.into_iter().map(|number| number..number + 1));
+        }
+        Ok(())
+    }
+
+    /// For whatever the leader says, and so at each heartbeat.
+    pub fn note_newest_snapshot(&mut self, newest: Option<SnapshotId>) {
+        if newest > std::mem::replace(&mut self.purse.holes.newest_snapshot, newest) {
+            self.purse.holes.outdated = self.files_with_stores();
+        }
+        for ino in std::mem::take(&mut self.purse.holes.outdated) {
+            if self.promises.pages.has(ino, &PageUse::Turn) {
+                self.purse.holes.outdated.push(ino);
+            } else {
+                self.revoke_twin(ino);
+            }
+        }
+    }
+
     pub fn set_aside_for_holes(&mut self, ino: Ino, numbers: &[u64]) -> Step<()> {
         let known = self.purse.holes.files.get(&ino);
         if numbers.iter().any(|number| known.is_none_or(|known| !known.numbers.contains(number))) {
@@ -66,6 +108,7 @@ impl State {
             let file = holes.files.entry(ino).or_default();
             let added = u64::from(!file.numbers.contains(&number));
             file.numbers.insert(number..number + 1);
+            file.stored.remove(number..number + 1);
             (file.count, holes.count) = (file.count + added, holes.count + added);
         }
         Ok(())
@@ -82,6 +125,7 @@ impl State {
         let holes = &mut self.purse.holes;
         let filled = holes.count_within(ino, &numbers);
         if let Some(file) = holes.files.get_mut(&ino) {
+            file.stored.remove(numbers.clone());
             file.numbers.remove(numbers);
             (file.count, holes.count) = (file.count - filled, holes.count - filled);
         }

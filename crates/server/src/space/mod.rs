@@ -31,7 +31,7 @@ use shoal_format::features::RESERVE;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::snapshot::Step;
-use shoal_format::{Extent, ExtentSet, Settings};
+use shoal_format::{Extent, ExtentSet, Settings, SnapshotId};
 
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
 pub use self::budget::{Budget, least_to_purge};
@@ -97,7 +97,11 @@ struct State {
 impl State {
     /// Where space goes as it is freed.
     fn freed(&mut self) -> &mut VecDeque<(Instant, ExtentSet)> {
-        if self.keeper.is_open { &mut self.keeper.unsorted } else { &mut self.resting }
+        if self.keeper.newest.is_some() || self.keeper.is_making {
+            &mut self.keeper.unsorted
+        } else {
+            &mut self.resting
+        }
     }
 }
 
@@ -127,7 +131,7 @@ impl Allocator {
             pressed_until: now,
             awaited_until: now,
         };
-        state.keeper.is_open = durable.snapshots().live().next().is_some();
+        state.keeper.newest = durable.snapshots().newest();
         state.freed().push_back((now, accounts.resting.clone()));
         Self {
             env: env.clone(),
@@ -221,6 +225,7 @@ impl Allocator {
                 Record::Compacted { .. } | Record::SegmentCut { .. } => {
                     self.state.lock().compacted = self.env.now()
                 }
+                Record::Snapshots(Step::Made(made)) => self.state.lock().keeper.newest = Some(made.id),
                 Record::Snapshots(Step::Deleted(_)) => {
                     self.state.lock().keeper.has_news = true;
                     self.keeper_wanted.raise();
@@ -234,6 +239,11 @@ impl Allocator {
     fn is_at_work(&self) -> bool {
         let state = self.state.lock();
         self.env.now() < state.merged.max(state.compacted) + LULL
+    }
+
+    /// It may have been deleted a moment ago.
+    pub fn newest_snapshot(&self) -> Option<SnapshotId> {
+        self.state.lock().keeper.newest
     }
 
     pub fn is_low(&self) -> bool {

@@ -104,6 +104,7 @@ scenarios! {
         it_holds_what_no_node_had_synced_and_a_renamed_file_once: "--nodes 2 --servers 1 --set commit_interval=1h",
         nothing_changes_it_and_it_has_the_permissions_of_its_time: "--nodes 2 --servers 1",
         held_space_shows_and_a_full_volume_goes_on_once_one_is_deleted: "--nodes 2 --servers 1 --size 64MiB",
+        a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
         a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
     }
     programs {

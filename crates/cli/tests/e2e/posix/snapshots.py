@@ -6,6 +6,7 @@ import json
 import mmap
 import os
 import shutil
+import signal
 import subprocess
 
 from cluster import Child, M, MiB, eventually, fails, free_bytes, kill_leader, read, same, setfacl, shoal, user, write
@@ -179,6 +180,30 @@ def held_space_shows_and_a_full_volume_goes_on_once_one_is_deleted():
     shoal("snapshot", "delete", A, "first")
     assert free_bytes(B) > 28 * MiB
     write(f"{B}/more", data * 25)
+
+
+def a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has():
+    def store(mapped, done):
+        """Until a fault is refused."""
+        for page in range(len(mapped) // 4096):
+            mapped[page * 4096] = 1
+            done[0] = page + 1
+
+    write(f"{A}/file", bytes([2]) * 24 * MiB)
+    done = memoryview(mmap.mmap(-1, 8)).cast("q")
+    with open(f"{A}/file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        same(set(mapped[::4096]), {2})
+        shoal("snapshot", "create", B, "before")
+        with fails("ENOSPC"):
+            for i in itertools.count():
+                write(f"{B}/{i}", bytes(MiB))
+        os.unlink(f"{B}/0"), os.unlink(f"{B}/1")
+        eventually(lambda: free_bytes(A) > MiB)
+        same(os.waitstatus_to_exitcode(os.waitpid(Child(store, mapped, done).pid, 0)[1]), -signal.SIGBUS)
+        os.fsync(file.fileno())
+    assert done[0] > 0
+    same(set(read(f"{B}/file")[: done[0] * 4096 : 4096]), {1})
+    same(set(read(f"{B}/.snapshots/before/file")), {2})
 
 
 def a_schedule_and_many_long_names_are_listed_and_outlast_a_restart():

@@ -295,6 +295,10 @@ impl State {
         Vec::from_iter(dirty).into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
     }
 
+    pub fn files_with_stores(&self) -> Vec<Ino> {
+        self.promises.dirty_within(&range::all()).map(|key| key.ino).collect()
+    }
+
     /// For a node that has been fenced. True once the kernel has nothing left from under the old locks,
     /// and an error if it had stored to any of it.
     pub fn give_up_pages(&mut self) -> Result<bool> {
@@ -376,7 +380,7 @@ impl Node {
 
     /// The files whose twins may have stores that the kernel hasn't written back.
     pub fn files_with_stores(&self) -> Vec<Ino> {
-        self.core.with(|state| state.promises.dirty_within(&range::all()).map(|key| key.ino).collect())
+        self.core.with(|state| state.files_with_stores())
     }
 
     /// Whether the kernel may have stores to this file that it hasn't written back.

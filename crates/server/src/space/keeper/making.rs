@@ -62,7 +62,7 @@ impl Keeper {
         let Settler { env, volume, published, allocator, .. } = self.tools.clone();
         let journal = &allocator.journal;
         // First, so that whatever is freed after the image waits for us.
-        allocator.state.lock().keeper.is_open = true;
+        allocator.state.lock().keeper.is_making = true;
         let (state, created) = (published.read().state.clone(), env.wall_time());
         let (encoded, budget) = (Bytes::from(codec::encode(&state)), allocator.budget());
         if budget.sizes.is_read_only || budget.spare(Need::Data) < 2 * encoded.len() as u64 {

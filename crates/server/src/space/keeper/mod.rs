@@ -40,7 +40,8 @@ const UNKNOWN_FOR: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Inbox {
     /// While there is no snapshot, and none is being made, freed space goes straight to the settler.
-    pub is_open: bool,
+    pub newest: Option<SnapshotId>,
+    pub is_making: bool,
     /// Durably freed space, and since when.
     pub unsorted: VecDeque<(Instant, ExtentSet)>,
     orders: VecDeque<Order>,
@@ -322,13 +323,14 @@ impl Keeper {
 
     /// Drops what is no longer needed, and has unlisted space found again once no snapshot uses it.
     async fn tidy(&mut self, snapshots: &Snapshots) {
-        let (allocator, newest) = (&self.tools.allocator, snapshots.live().next_back().map(|it| it.id));
+        let (allocator, newest) = (&self.tools.allocator, snapshots.newest());
         self.maps.retain(|id, _| Some(*id) == newest || snapshots.all.iter().any(|it| it.is_deleted));
         let to_relist = snapshots.unlisted.filter(|_| snapshots.using_unlisted().next().is_none());
         let is_relisted = {
             let inbox = &mut allocator.state.lock().keeper;
             let is_relisted = inbox.relisted.take().is_some_and(|id| Some(id) == to_relist);
-            (inbox.is_open, inbox.to_relist) = (newest.is_some(), to_relist.filter(|_| !is_relisted));
+            (inbox.newest, inbox.is_making, inbox.to_relist) =
+                (newest, false, to_relist.filter(|_| !is_relisted));
             is_relisted
         };
         if is_relisted {
