@@ -324,7 +324,7 @@ impl Notice {
     pub fn is_for_all(&self) -> bool {
         matches!(
             self,
-            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots
+            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots { .. }
         )
     }
 }

@@ -83,7 +83,7 @@ impl File {
         let (stored, all) = (self.stored_attr(), self.size.div_ceil(SECTOR));
         // A file that lives in its inode may have no sector set aside.
         let is_small = self.sectors == 0 && self.size <= state.settings.inline_data_bytes;
-        let holes = if is_small { all } else { state.purse.holes.count_within(self.ino, &(0..all)) };
+        let holes = if is_small { all } else { state.purse.holes.true_holes_within(self.ino, &(0..all)) };
         let holes = holes + u64::from(state.is_on_credit(self.ino));
         // A `write` may have filled some of them since.
         Attr { bytes_used: stored.bytes_used.max(all.min(self.sectors + holes) * SECTOR), ..stored }

@@ -134,7 +134,7 @@ impl State {
 
     /// Those of files whose pages have gone.
     pub(super) fn forget_unmapped_holes(&mut self) {
-        let Holes { files, count } = &mut self.purse.holes;
+        let Holes { files, count, .. } = &mut self.purse.holes;
         for (_, gone) in files.extract_if(.., |ino, _| !self.promises.may_be_dirty(*ino)) {
             *count -= gone.count;
         }
