@@ -93,7 +93,7 @@ fn a_volume_whose_reserve_snapshots_have_used_up_can_delete_them_and_go_on() {
         Settings { page_bytes: 1600, deferral: Deferral::Never, list_entries: 1024, ..small().settings };
     play(0..2, Shape { settings, ..small() }, async |cluster, [node]| {
         let mut random = cluster.world.random();
-        let names = Vec::from_iter((0..9000).map(hashed));
+        let names = Vec::from_iter((0..13_000).map(hashed));
         for name in &names {
             let ino = tagged_file(&node, name).await;
             node.write(ino, 0, Blob::noise(&mut random, 500)).await.unwrap();
