@@ -164,6 +164,7 @@ impl Posted {
             let lingers = || {
                 matches!(self.notice, Notice::Size(_) | Notice::Lost)
                     && self.members.wardens.lingers(*who, seat)
+                    && !self.members.has_evicted(*who)
             };
             let mut is_lapsed = is_past(|lease| lease) && !lingers();
             let may_write = |holder| roster.lock_map.is_some() || self.members.locks.may_write(holder);
