@@ -11,6 +11,7 @@ use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::shard::{MainTree, TreeUpdate};
+use shoal_format::snapshot::Problem;
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange, Settings, Slot};
 use tracing::error;
@@ -25,6 +26,7 @@ use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
 use crate::rings::{Rings, Shut};
+use crate::snapshots::{Image, Snapshots};
 use crate::space::Purse;
 use crate::{Error, Result, search};
 
@@ -38,6 +40,8 @@ pub struct Core {
     pub sectors: Arc<SectorCache>,
     pub ahead: ReadAhead,
     pub damaged_data: crate::damaged_data::DamagedData,
+    /// If this is a view of a snapshot, what stands in for the leader.
+    pub image: Option<Image>,
     pub state: Mutex<State>,
     pub signals: Arc<Signals>,
     pub ended: Arc<Signal>,
@@ -70,6 +74,8 @@ pub struct Life {
 #[derive(Clone)]
 pub enum Ending {
     Left,
+    /// It was a view of a snapshot.
+    Deleted,
     Failed(Error),
 }
 
@@ -122,18 +128,29 @@ pub struct State {
     pub listed: Listed,
     pub descent: Descent,
     pub orphans: Orphans,
+    pub snapshots: Snapshots,
     pub meters: Meters,
     pub troubles: Troubles,
 }
 
 impl Core {
     pub fn new(env: &Env, volume: Volume, name: &str, settings: Settings) -> Arc<Self> {
-        let (settings, signals, ended) =
-            (Arc::new(settings), Arc::<Signals>::default(), Arc::<Signal>::default());
         let sectors = Arc::new(SectorCache::new(match settings.data_cache_bytes {
             0 => settings.node_cache_bytes / 2,
             bytes => bytes,
         }));
+        Self::assemble(env, volume, name, Arc::new(settings), sectors, None)
+    }
+
+    pub fn assemble(
+        env: &Env,
+        volume: Volume,
+        name: &str,
+        settings: Arc<Settings>,
+        sectors: Arc<SectorCache>,
+        image: Option<Image>,
+    ) -> Arc<Self> {
+        let (signals, ended) = (Arc::<Signals>::default(), Arc::<Signal>::default());
         Arc::new_cyclic(|core| Self {
             state: Mutex::new(State {
                 env: env.clone(),
@@ -173,6 +190,7 @@ impl Core {
                 listed: Listed::default(),
                 descent: Descent::default(),
                 orphans: Orphans::default(),
+                snapshots: Snapshots::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),
             }),
@@ -182,6 +200,7 @@ impl Core {
             sectors,
             search_connections: Default::default(),
             damaged_data: Default::default(),
+            image,
             settings,
             volume,
             signals,
@@ -230,12 +249,14 @@ impl State {
         match &self.ending {
             None => Ok(()),
             Some(Ending::Left) => Err(Error::Left),
+            Some(Ending::Deleted) => Err(Problem::Deleted.into()),
             Some(Ending::Failed(error)) => Err(error.clone()),
         }
     }
 
     pub fn hear(&mut self, news: News) {
         self.adopt(&news.main);
+        self.note_newest_snapshot(news.newest_snapshot);
         if let Some((life, written)) = self.life.as_ref().zip(news.written) {
             life.volume.arbiter().hear(written);
         }
