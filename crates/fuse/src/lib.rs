@@ -38,6 +38,7 @@ mod locks;
 mod losses;
 mod marks;
 mod measuring;
+mod memo;
 mod mount_table;
 mod mounted;
 mod moves;

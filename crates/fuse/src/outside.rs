@@ -22,6 +22,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_format::Ino;
 
 use crate::entrance::{Entrance, ONLY_PATH};
+use crate::memo::Memo;
 use crate::open_files::ENDLESS;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
@@ -71,7 +72,8 @@ pub fn note_warden(process: u32, is_ours: bool) {
 fn is_wardens(thread: u32) -> bool {
     // SAFETY: it takes only numbers, and signal 0 isn't sent.
     let has_thread = |process: &u32| unsafe { libc::syscall(libc::SYS_tgkill, *process, thread, 0) } == 0;
-    WARDENS.lock().iter().any(has_thread)
+    thread_local!(static LAST: Memo<u32, bool> = const { Memo::new() });
+    LAST.with(|last| last.get(thread, || WARDENS.lock().iter().any(has_thread)))
 }
 
 /// The threads whose calls are for somebody who may stop waiting, and what tells of that.

@@ -2,9 +2,10 @@
 
 use fuser::Request;
 use rustix::thread::CapabilitySet as Capabilities;
-use shoal_node::{Actor, Caller, Covered, Error, Powers, Result, Tagger, Told};
+use shoal_node::{Actor, Caller, Covered, Credentials, Error, Powers, Result, Tagger, Told};
 
 use crate::credentials::Thread;
+use crate::memo::Memo;
 
 /// Who made a request.
 #[derive(Clone, Copy)]
@@ -21,7 +22,8 @@ impl Asker {
 
     /// The user whose budgets it draws on.
     pub fn account(self) -> u32 {
-        crate::accounts::of(self.uid, self.thread)
+        thread_local!(static LAST: Memo<(u32, u32), u32> = const { Memo::new() });
+        LAST.with(|last| last.get((self.uid, self.thread), || crate::accounts::of(self.uid, self.thread)))
     }
 
     /// As a search judges it. The kernel checks nothing there, so one that we can't see is refused.
@@ -78,15 +80,19 @@ impl Asker {
 
     /// For a change that the kernel has checked, going by what it was `told`.
     pub fn actor(self, told: Vec<Told>) -> Actor {
-        let (thread, uid, gid) = (Thread(self.thread), self.uid, self.gid.unwrap_or(u32::MAX));
+        Actor::new((self.uid, self.gid.unwrap_or(u32::MAX), self.thread), told, Some(Self::credentials))
+    }
+
+    fn credentials(actor: &Actor) -> Credentials {
+        let (thread, uid, gid) = (Thread(actor.thread), actor.uid, actor.gid);
         let groups = thread.groups_as(uid, gid);
         // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
         let powers = if groups.is_none() && uid == 0 {
-            Some(Powers { are_presumed: self.thread == 0, ..Powers::ALL })
+            Some(Powers { are_presumed: actor.thread == 0, ..Powers::ALL })
         } else {
             thread.powers()
         };
-        Actor { uid, gid, groups, powers: powers.unwrap_or_default(), told, asks_for_set_gid: Some(false) }
+        Credentials { groups, powers: powers.unwrap_or_default() }
     }
 
     /// Whether its changes to a file's contents leave the set-ID bits.

@@ -47,8 +47,8 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Change, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions, Place,
-    Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
+    Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions,
+    Place, Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
     WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation, Side, Using};

@@ -176,7 +176,7 @@ impl Mounted {
             && actor.told.iter().any(|told| !told.is_steady || has(told.last.0, libc::S_ISGID));
         if may_be_cleared {
             // If its groups are unknown, the kernel may be acting with another's rights, and not for that call.
-            let mode = match actor.groups {
+            let mode = match actor.credentials().groups {
                 Some(_) => self.node.env().blocking(move || callers::mode_to_make(asker.thread)).await,
                 None => None,
             };
@@ -264,7 +264,7 @@ impl Mounted {
             if left.is_empty() { Vec::new() } else { Box::pin(self.close_gates(asker.thread, &left)).await };
         let told = |dir, seen: &Seen| self.kept_modes.told(seen.checked().into_iter().chain([dir]));
         let at_old = asker.actor(told(dir, &source));
-        let at_new = Actor { told: told(new_dir, &target), ..at_old.clone() };
+        let at_new = asker.actor(told(new_dir, &target));
         // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
         let doomed = if how == Rename::Exchange { Vec::new() } else { target.directories() };
         let replaced = target.others().filter(|_| how != Rename::Exchange);

@@ -8,9 +8,12 @@
 //! those outside our process namespace, nor where the kernel acts with another's, as overlayfs and the NFS server do.
 //! What depends on them goes by the kernel's word if no permission has been taken away since its check, and is otherwise stale.
 //! Likewise an unseen user 0 is *presumed* to have the capabilities that it needs, unless the kernel may have passed it without them.
+//!
+//! Reading a caller's credentials costs more than most changes do. So each check first tries what needs none.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use shoal_format::Ino;
 use shoal_format::inode::FileType;
@@ -27,15 +30,30 @@ const STICKY: u16 = 0o1000;
 pub struct Actor {
     pub uid: u32,
     pub gid: u32,
-    /// The supplementary ones. `None` if they can't be seen, and then nor can all its powers.
-    pub groups: Option<Vec<u32>>,
-    pub powers: Powers,
+    /// 0 if it can't be told from other callers.
+    pub thread: u32,
+    /// Reads its credentials, once at most. Without this it has every power.
+    reader: Option<Reader>,
+    credentials: OnceLock<Credentials>,
     /// What its kernel has been told of the files that it checked for this change.
     pub told: Vec<Told>,
     /// Whether its system call asks for a set-group-ID program, though the request has no such bit.
     /// `None` if it may, for all that we can see.
     pub asks_for_set_gid: Option<bool>,
 }
+
+type Reader = fn(&Actor) -> Credentials;
+
+/// What a request doesn't say of its caller.
+#[derive(Debug, Clone)]
+pub struct Credentials {
+    /// The supplementary ones. `None` if they can't be seen, and then nor can all its powers.
+    pub groups: Option<Vec<u32>>,
+    pub powers: Powers,
+}
+
+static ALMIGHTY: Credentials = Credentials { groups: Some(Vec::new()), powers: Powers::ALL };
+static LIBRARY: Actor = Actor::new((0, 0, 0), Vec::new(), None);
 
 /// The capabilities that bear on files.
 #[derive(Debug, Clone, Default)]
@@ -97,18 +115,19 @@ impl Powers {
 
 impl Actor {
     /// A program that links this library. It holds the keys to the disk anyway.
-    pub const ROOT: &Actor = &Actor {
-        uid: 0,
-        gid: 0,
-        groups: Some(Vec::new()),
-        powers: Powers::ALL,
-        told: Vec::new(),
-        asks_for_set_gid: Some(false),
-    };
+    pub const ROOT: &Actor = &LIBRARY;
+
+    pub const fn new((uid, gid, thread): (u32, u32, u32), told: Vec<Told>, reader: Option<Reader>) -> Self {
+        Self { uid, gid, thread, reader, credentials: OnceLock::new(), told, asks_for_set_gid: Some(false) }
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        self.reader.map_or(&ALMIGHTY, |read| self.credentials.get_or_init(|| read(self)))
+    }
 
     /// The kernel has allowed it already. So if its powers are presumed, a refusal is only a doubt.
     fn permit(&self, may: bool) -> Step<()> {
-        let refusal = if self.powers.are_presumed { Error::Stale } else { Error::NotPermitted };
+        let refusal = if self.credentials().powers.are_presumed { Error::Stale } else { Error::NotPermitted };
         if may { Ok(()) } else { Err(refusal.into()) }
     }
 
@@ -117,7 +136,7 @@ impl Actor {
         let is_sure = |&Told { ino, last: (_, uid, gid), was_roots, .. }: &Told| {
             ino == file.ino && !was_roots && (uid != 0 || (uid, gid) == (file.uid, file.gid))
         };
-        self.powers.are_presumed && !self.told.iter().any(is_sure)
+        self.credentials().powers.are_presumed && !self.told.iter().any(is_sure)
     }
 
     /// Whether the kernel has checked the caller's right to set-ID bits by permissions of `ino` for which `is_enough` holds.
@@ -129,16 +148,19 @@ impl Actor {
     /// caller may keep them. So a presumed right is proved only if the kernel knew of one.
     pub fn keeps_privileges(&self, ino: Ino) -> bool {
         let is_set_id = |(mode, ..): Permissions| mode & SET_UID != 0 || runs_as_group(mode);
-        self.powers.fsetid
-            && self.powers.within.is_none()
-            && (!self.powers.are_presumed || self.has_checked_set_id(ino, is_set_id))
+        self.credentials().powers.fsetid
+            && self.credentials().powers.within.is_none()
+            && (!self.credentials().powers.are_presumed || self.has_checked_set_id(ino, is_set_id))
     }
 
     /// For making a file with no name in `dir`. The kernel takes no lock for that, so it may have gone by any former group.
     pub(super) fn without_lock(&self, dir: Ino) -> Self {
         let mut actor = self.clone();
-        actor.powers.fsetid &=
-            !self.powers.are_presumed || self.told.iter().any(|told| told.ino == dir && told.has_one_group);
+        if self.thread == 0 && self.credentials().powers.are_presumed {
+            let mut credentials = self.credentials().clone();
+            credentials.powers.fsetid &= self.told.iter().any(|told| told.ino == dir && told.has_one_group);
+            actor.credentials = credentials.into();
+        }
         actor
     }
 
@@ -152,8 +174,14 @@ impl Actor {
         Ok(self.told_of(file).is_some_and(|told| told.is_steady) && file.xattr(txn, ACCESS_ACL)?.is_none())
     }
 
+    /// Whether the `wanted` access is allowed whatever its credentials are.
+    fn plainly_may(&self, txn: &Txn, file: &File, wanted: u16) -> Step<bool> {
+        Ok(self.uid == file.uid && file.mode >> 6 & wanted == wanted
+            || self.thread != 0 && self.is_vouched_for(txn, file)?)
+    }
+
     fn maps(&self, which: usize, id: u32) -> bool {
-        let within = self.powers.within.as_ref();
+        let within = self.credentials().powers.within.as_ref();
         within.is_none_or(|ids| ids[which].iter().any(|ids| ids.contains(&id.into())))
     }
 
@@ -163,7 +191,9 @@ impl Actor {
 
     fn acts_as_owner(&self, file: &File) -> bool {
         self.uid == file.uid
-            || self.powers.fowner && self.maps(0, file.uid) && !self.may_have_passed_as_owner(file)
+            || self.credentials().powers.fowner
+                && self.maps(0, file.uid)
+                && !self.may_have_passed_as_owner(file)
     }
 
     /// The kernel has found that it is, unless it went by a former group of `file`.
@@ -171,7 +201,7 @@ impl Actor {
         let is_same_group =
             |told: &Told| told.ino == file.ino && told.has_one_group && told.last.2 == file.gid;
         group == self.gid
-            || match &self.groups {
+            || match &self.credentials().groups {
                 Some(groups) => groups.contains(&group),
                 None => self.told.iter().any(is_same_group),
             }
@@ -179,18 +209,19 @@ impl Actor {
 
     /// Whether a set-group-ID bit that it asks for stays, on a file that has the group of `file`.
     pub(super) fn keeps_set_gid(&self, txn: &Txn, file: &File) -> Step<bool> {
-        let Powers { fsetid, are_presumed, .. } = self.powers;
+        if self.is_vouched_for(txn, file)? {
+            return Ok(true);
+        }
+        let Powers { fsetid, are_presumed, .. } = self.credentials().powers;
         let is_proved = !are_presumed || self.has_checked_set_id(file.ino, |(.., gid)| gid == file.gid);
-        let keeps = self.is_in(file.gid, file)
-            || self.has(fsetid && is_proved, file)
-            || self.is_vouched_for(txn, file)?;
+        let keeps = self.is_in(file.gid, file) || self.has(fsetid && is_proved, file);
         self.permit(keeps || !(are_presumed && fsetid)).map(|()| keeps)
     }
 
     /// The same, for a new program in a `dir` that passes its group on. The kernel has checked nothing unless it knew that.
     pub(super) fn keeps_set_gid_in(&self, txn: &Txn, dir: &File) -> Step<bool> {
         let knew = |told: &Told| told.ino == dir.ino && told.last.0 & SET_GID != 0;
-        if self.groups.is_none() && self.gid != dir.gid && !self.told.iter().any(knew) {
+        if self.credentials().groups.is_none() && self.gid != dir.gid && !self.told.iter().any(knew) {
             return Err(Error::Stale.into());
         }
         self.keeps_set_gid(txn, dir)
@@ -199,11 +230,16 @@ impl Actor {
     /// Whether a new program in `dir` is due a set-group-ID bit that the kernel has cleared, for a group that `dir` no longer passes on.
     /// If we can't tell, the kernel must make the call again.
     pub(super) fn regains_set_gid(&self, dir: &File) -> Step<bool> {
+        if self.asks_for_set_gid == Some(false) {
+            return Ok(false);
+        }
         let passed = |(mode, _, gid): Permissions| (mode & SET_GID != 0).then_some(gid);
         let present = passed((dir.mode, dir.uid, dir.gid));
         // `None` if that depends on groups that we can't see.
         let is_due = match present {
-            Some(group) if group != self.gid => self.groups.as_ref().map(|groups| groups.contains(&group)),
+            Some(group) if group != self.gid => {
+                self.credentials().groups.as_ref().map(|groups| groups.contains(&group))
+            }
             _ => Some(true),
         };
         let went_by_another = |told: &Told| {
@@ -220,11 +256,11 @@ impl Actor {
 
     /// By the file's mode and ACL. `None` if that depends on what we can't see.
     fn may(&self, txn: &Txn, file: &File, wanted: u16) -> Step<Option<bool>> {
-        let only_reads = wanted == Caller::READ && self.powers.dac_read_search;
+        let only_reads = wanted == Caller::READ && self.credentials().powers.dac_read_search;
         // An owner could give itself the permission.
-        let overrides = match self.powers.are_presumed {
+        let overrides = match self.credentials().powers.are_presumed {
             true => file.uid == self.uid,
-            false => self.has(self.powers.dac_override || only_reads, file),
+            false => self.has(self.credentials().powers.dac_override || only_reads, file),
         };
         if overrides {
             return Ok(Some(true));
@@ -234,7 +270,7 @@ impl Actor {
             let groups = [groups, &[self.gid]].concat();
             Caller { uid: self.uid, groups, ..Caller::ROOT }.may(wanted, file, acl.as_deref())
         };
-        Ok(match &self.groups {
+        Ok(match &self.credentials().groups {
             Some(groups) => Some(may_with(groups)),
             None => ((acl.is_none() || self.uid == file.uid) && may_with(&[]) && may_with(&[file.gid]))
                 .then_some(true),
@@ -243,8 +279,13 @@ impl Actor {
 
     /// For what the kernel checks and asks for under the file's lock.
     fn check_access(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+        if self.plainly_may(txn, file, wanted)? {
+            return Ok(());
+        }
         self.check_access_unlocked(txn, file, wanted)?;
-        let Some(told) = self.told_of(file).filter(|_| self.groups.is_none()) else { return Ok(()) };
+        let Some(told) = self.told_of(file).filter(|_| self.credentials().groups.is_none()) else {
+            return Ok(());
+        };
         let acl = Told::digest(file.xattr(txn, ACCESS_ACL)?.as_deref());
         let is_current = !told.is_narrowed
             && !self.may_have_passed_as_owner(file)
@@ -254,6 +295,9 @@ impl Actor {
 
     /// For what it checks before it takes that lock. A `chmod` can come in between on any file system.
     fn check_access_unlocked(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+        if self.plainly_may(txn, file, wanted)? {
+            return Ok(());
+        }
         match self.may(txn, file, wanted)? {
             Some(true) => Ok(()),
             _ if self.is_vouched_for(txn, file)? => Ok(()),
@@ -276,20 +320,21 @@ impl Actor {
     /// For taking a name of `file` out of `dir`.
     pub(super) fn check_removal(&self, txn: &Txn, dir: &File, file: &File) -> Step<()> {
         self.check_adding(txn, dir)?;
+        if dir.mode & STICKY == 0
+            || [dir.uid, file.uid].contains(&self.uid)
+            || self.is_vouched_for(txn, dir)? && self.is_vouched_for(txn, file)?
+        {
+            return Ok(());
+        }
         // The kernel checks this under the lock of `dir` alone.
-        let overrides = match self.powers.are_presumed {
+        let overrides = match self.credentials().powers.are_presumed {
             true => {
                 self.told_of(file).is_some()
                     && self.told_of(dir).is_some_and(|told| !told.is_narrowed && !told.was_roots)
             }
-            false => self.has(self.powers.fowner, file),
+            false => self.has(self.credentials().powers.fowner, file),
         };
-        let is_theirs = [dir.uid, file.uid].contains(&self.uid) || overrides;
-        self.permit(
-            dir.mode & STICKY == 0
-                || is_theirs
-                || self.is_vouched_for(txn, dir)? && self.is_vouched_for(txn, file)?,
-        )
+        self.permit(overrides)
     }
 
     /// For giving a directory another parent.
@@ -335,15 +380,18 @@ impl Actor {
     pub(super) fn check_setting(&self, txn: &Txn, file: &File, set: &SetAttr) -> Step<SetAttr> {
         let mut set = set.clone();
         let is_given = set.uid.is_some() || set.gid.is_some();
-        set.drop_privileges |= set.size.is_some() && !self.keeps_privileges(file.ino);
+        set.drop_privileges |=
+            set.size.is_some() && file.mode & (SET_UID | SET_GID) != 0 && !self.keeps_privileges(file.ino);
         if self.is_vouched_for(txn, file)? {
             return Ok(set);
         }
         // No system call sets a mode along with these. It is one that the kernel once had, without its set-ID bits.
-        if (is_given || set.size.is_some()) && (self.groups.is_some() || self.told_of(file).is_none()) {
+        if (is_given || set.size.is_some())
+            && (self.credentials().groups.is_some() || self.told_of(file).is_none())
+        {
             set.drop_privileges |= set.mode.take().is_some();
         }
-        let (is_owner, may_give) = (self.uid == file.uid, self.has(self.powers.chown, file));
+        let (is_owner, may_give) = (self.uid == file.uid, self.has(self.credentials().powers.chown, file));
         self.permit(may_give || set.uid.is_none_or(|uid| is_owner && uid == file.uid))?;
         self.permit(
             may_give || set.gid.is_none_or(|gid| is_owner && (gid == file.gid || self.is_in(gid, file))),
