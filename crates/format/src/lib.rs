@@ -34,6 +34,7 @@ pub mod reservation;
 pub mod settings;
 pub mod shard;
 pub mod spread;
+pub mod spreadsheet;
 pub mod state;
 pub mod status;
 pub mod superblock;
