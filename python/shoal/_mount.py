@@ -257,6 +257,10 @@ class Mount(Volume[Path]):
                     if error.errno != errno.ENODATA:
                         raise
 
+    def _import_tags(self, manifest: AnyPath, decimal: str | None, verbatim: bool) -> int:
+        top = self._hold()
+        return _native.import_tags(top.link, manifest, decimal, verbatim)
+
     def _index(self) -> _native.Index:
         top = self._hold()
         return _native.Index(Path(top.link))

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 
 from ._contents import load
-from ._native import Index, Library
+from ._native import Index, Library, import_tags
 from ._values import Tags
 from ._volume import AnyPath, Files, Volume, skipping_existing
 
@@ -100,6 +100,9 @@ class Node(Volume[PurePosixPath]):
 
     def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None:
         self._library.change(os.fspath(path), xattrs)
+
+    def _import_tags(self, manifest: AnyPath, decimal: str | None, verbatim: bool) -> int:
+        return import_tags(self._library, manifest, decimal, verbatim)
 
     def _index(self) -> Index:
         return self._library.index()

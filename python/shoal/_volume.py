@@ -7,7 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import PurePath
-from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Generic, Literal, TypeAlias, TypeVar
 
 from ._contents import Contents, load
 from ._native import Index, Search, tag_name, xattrs
@@ -71,6 +71,17 @@ class Volume(ABC, Generic[P]):
         """Takes these tags off a file, if it has them."""
         self._change(path, [(tag_name(key), None) for key in keys])
 
+    def import_tags(
+        self, manifest: AnyPath, *, decimal: Literal["comma", "point"] | None = None, verbatim: bool = False
+    ) -> int:
+        """Tags files from a CSV file, as `shoal tag import` does, syncs, and says how many it tagged.
+
+        A bad row raises ValueError, and a file that can't be tagged raises OSError, before anything is changed.
+        """
+        tagged = self._import_tags(manifest, decimal, verbatim)
+        self.sync()
+        return tagged
+
     def write(self, path: AnyPath, contents: Contents, tags: Tags = {}) -> None:
         """Makes a new file, and any directories that it lacks. It appears whole, with its tags, or not at all."""
         data = load(contents)
@@ -132,6 +143,9 @@ class Volume(ABC, Generic[P]):
 
     @abstractmethod
     def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None: ...
+
+    @abstractmethod
+    def _import_tags(self, manifest: AnyPath, decimal: str | None, verbatim: bool) -> int: ...
 
     @abstractmethod
     def _index(self) -> Index: ...

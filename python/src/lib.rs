@@ -8,6 +8,7 @@ mod callback;
 mod conveyor;
 mod errors;
 mod fork;
+mod import;
 mod joined;
 mod library;
 mod search;
@@ -24,6 +25,7 @@ mod _native {
     use crate::{
         conveyor::Conveyor,
         errors::QueryError,
+        import::import_tags,
         library::Library,
         search::{Index, Search},
         text::{tag_name, xattrs},

@@ -49,7 +49,7 @@ impl Drop for Library {
 }
 
 impl Library {
-    fn joined(&self) -> PyResult<Arc<Joined>> {
+    pub fn joined(&self) -> PyResult<Arc<Joined>> {
         match &*self.life.get()?.lock().unwrap() {
             Life::Open(joined) => Ok(joined.clone()),
             _ => Err(value_error("the volume is closed")),

@@ -13,13 +13,12 @@ use std::sync::mpsc;
 use std::{iter, thread};
 
 use anyhow::{Context, Result};
+use shoal_tagging::{CALL_THREADS, in_parts};
 
 use crate::Exit;
 
-/// Half as many as a node lets ask the leader at once.
-const THREADS: usize = 128;
 /// Gives each thread a group of inode numbers.
-const BATCH: usize = THREADS * shoal_format::limits::INODE_GROUP as usize;
+const BATCH: usize = CALL_THREADS * shoal_format::limits::INODE_GROUP as usize;
 
 pub type Batches = Box<dyn Iterator<Item = Result<Vec<PathBuf>>>>;
 
@@ -60,23 +59,5 @@ pub fn visit_all<F: AsRef<Path> + Sync, T: Send>(
     files: &[F],
     visit: &(impl Fn(&Path) -> T + Sync),
 ) -> Vec<T> {
-    in_parts(files, THREADS, &|files| files.iter().map(|file| visit(file.as_ref())).collect())
-}
-
-/// Gives a part of `files` to each of so many threads, and joins what they give in order.
-pub fn in_parts<F: Sync, T: Send>(
-    files: &[F],
-    threads: usize,
-    visit_each: &(impl Fn(&[F]) -> Vec<T> + Sync),
-) -> Vec<T> {
-    thread::scope(|scope| {
-        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || visit_each(part)));
-        let started = Vec::from_iter(files.chunks(files.len().div_ceil(threads).max(1)).map(start));
-        let outcomes = started.into_iter().flat_map(|(part, thread)| match thread {
-            Ok(thread) => thread.join().expect("no thread panics"),
-            // The user may have no more threads.
-            Err(_) => visit_each(part),
-        });
-        outcomes.collect()
-    })
+    in_parts(files, CALL_THREADS, &|files| files.iter().map(|file| visit(file.as_ref())).collect())
 }

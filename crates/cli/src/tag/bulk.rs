@@ -10,13 +10,10 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 use shoal_node::Retag;
-
-use super::batches;
+use shoal_tagging::{BULK_THREADS, in_parts};
 
 /// With fewer files there is little to gain.
 const FEWEST: usize = 64;
-/// The node works on one part while the other waits. More would mostly wait for its mutex.
-const THREADS: usize = 2;
 
 /// A batch, from the deepest directory that all its paths start with.
 pub struct Offer<'a> {
@@ -43,7 +40,8 @@ impl<'a> Offer<'a> {
 
 /// Says of each path whether its file is done. To do one again does no harm.
 pub fn retag(dir: &File, retag: &Retag, paths: &[&[u8]]) -> Vec<bool> {
-    let offer =
-        |paths: &[&[u8]]| shoal_fuse::retag(dir, retag, paths).unwrap_or_else(|_| vec![false; paths.len()]);
-    batches::in_parts(paths, THREADS, &offer)
+    let offer = |paths: &[&[u8]]| {
+        shoal_fuse::retag(dir, &[retag], paths).unwrap_or_else(|_| vec![false; paths.len()])
+    };
+    in_parts(paths, BULK_THREADS, &offer)
 }

@@ -7,6 +7,7 @@
 
 mod batches;
 mod bulk;
+mod import;
 mod words;
 
 use std::collections::btree_map::Entry;
@@ -61,6 +62,8 @@ pub enum Tagging {
         #[command(flatten)]
         change: Change,
     },
+    /// Give files the tags that a CSV file lists for them
+    Import(import::Importing),
     /// Print a line for each file: its path and its tags, with tabs between
     Ls {
         #[arg(value_name = "FILE")]
@@ -134,6 +137,7 @@ impl Tagging {
                     })
                 })
             }
+            Tagging::Import(importing) => importing.run(),
             Tagging::Ls { files, json, input } => {
                 input.enter()?;
                 list(&input, files, json)

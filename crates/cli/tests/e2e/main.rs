@@ -12,6 +12,7 @@ mod durability;
 mod faults;
 mod fill;
 mod harness;
+mod import;
 mod ingest;
 mod leases;
 mod lifecycle;

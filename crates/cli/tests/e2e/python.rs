@@ -23,6 +23,11 @@ fn files() {
 }
 
 #[test]
+fn import() {
+    run("import", NO_TIMED_COMMITS);
+}
+
+#[test]
 fn processes() {
     run("processes", NO_TIMED_COMMITS);
 }

@@ -138,26 +138,31 @@ pub fn counts(
 }
 
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.
+/// There is one of `retags` for all paths, or one for each.
 ///
 /// The mount does only what is plainly allowed, to regular files that plain names lead to. The rest is for `setxattr`,
 /// which will do it or say what is wrong. So is all of it after an error.
-pub fn retag(dir: &File, retag: &Retag, paths: &[&[u8]]) -> io::Result<Vec<bool>> {
-    let (room, mut done) = (MAX_ASK.saturating_sub(codec::encode(retag).len() + 16), Vec::new());
+pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<bool>> {
+    let (shared, own) = if retags.len() == 1 { (retags, &[][..]) } else { (&[][..], retags) };
+    let mut done = Vec::new();
     while done.len() < paths.len() {
         let (first, mut some) = (done.len(), Vec::new());
+        let mut bytes = codec::size(shared) as usize + 16;
         for path in paths[first..].iter().take(MAX_PATHS) {
+            bytes += path.len() + 1 + own.get(done.len()).map_or(0, codec::size) as usize;
             if path.contains(&0) {
                 return Err(io::ErrorKind::InvalidInput.into());
-            } else if !some.is_empty() && some.len() + path.len() >= room {
+            } else if !some.is_empty() && bytes > MAX_ASK {
                 break;
             }
             some.extend_from_slice(path);
             some.push(0);
             done.push(true);
         }
+        let retags = own.get(first..done.len()).unwrap_or(shared).iter().copied().cloned().collect();
         // A description of its own, since each has one conversation.
         let own = rustix::fs::openat(dir, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        let ask = Ask::Retag { retag: retag.clone(), paths: some.into() };
+        let ask = Ask::Retag { retags, paths: some.into() };
         for told in Client::ask_at(own.into(), &ask)?.into_answers() {
             if let Told::Skipped(places) = told? {
                 places.into_iter().for_each(|place| done[first + place] = false);

@@ -95,13 +95,13 @@ async fn skipped(
     seat: Seat,
     top: Ino,
     paths: Bytes,
-    retag: Retag,
+    retags: Vec<Retag>,
     by: Tagger,
 ) -> Result<Told, Error> {
     let (work, outcomes) = FutureExt::remote_handle(async move {
         let _seat = seat;
         let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
-        let outcomes = node.retag_paths(top, &paths, &retag, &by).await?;
+        let outcomes = node.retag_each_path(top, &paths, &Vec::from_iter(&retags), &by).await?;
         // On some mounts no later `syncfs` would. Beside a batch, a commit costs little.
         node.commit_now().await.map(|()| outcomes)
     });
@@ -194,12 +194,12 @@ impl Conversation {
                 let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
             }
-            Ask::Retag { retag, paths } => {
+            Ask::Retag { retags, paths } => {
                 if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), seats.take(asker)?, top, paths, retag, by);
+                let work = skipped(node.clone(), seats.take(asker)?, top, paths, retags, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {

@@ -45,7 +45,8 @@ enum Ask {
     Status,
     /// Each path ends in NUL.
     Retag {
-        retag: Retag,
+        /// One for all paths, or one for each.
+        retags: Vec<Retag>,
         paths: Bytes,
     },
 }

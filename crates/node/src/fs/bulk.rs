@@ -37,6 +37,25 @@ pub struct Retag {
     pub remove: Vec<Vec<u8>>,
 }
 
+/// An attribute's name, and its value unless it is to be removed.
+type Xattr = (Vec<u8>, Option<Vec<u8>>);
+
+impl Retag {
+    fn xattrs(&self) -> Result<Vec<Xattr>> {
+        let set = self.set.iter().map(|tag| (tag.key(), Some(tag.value())));
+        let mut xattrs = Vec::new();
+        for (key, value) in set.chain(self.remove.iter().map(|key| (&key[..], None))) {
+            let name = [XATTR_PREFIX, key].concat();
+            super::xattrs::check_xattr(&name, value.as_deref().unwrap_or_default())?;
+            if xattrs.len() == MAX_KEYS || xattrs.iter().any(|(other, _)| *other == name) {
+                return Err(Error::Invalid("too many keys, or one twice"));
+            }
+            xattrs.push((name, value));
+        }
+        Ok(xattrs)
+    }
+}
+
 /// On whose behalf tags are changed, where no kernel has checked.
 pub struct Tagger {
     /// Nothing may be covered for it.
@@ -62,7 +81,7 @@ impl Tagger {
         Ok(entry(txn, *dir, name, Intent::Read)?.1.ok_or(Error::NotFound)?)
     }
 
-    fn change(&self, txn: &mut Txn, ino: Ino, xattrs: &[(Vec<u8>, Option<Vec<u8>>)]) -> Step<()> {
+    fn change(&self, txn: &mut Txn, ino: Ino, xattrs: &[Xattr]) -> Step<()> {
         let mut file = File::load(txn, ino, Intent::Write)?;
         if file.file_type != FileType::Regular {
             return Err(Error::Invalid("only regular files are tagged in bulk").into());
@@ -126,25 +145,7 @@ impl Node {
     /// Changes the tags of regular files, all of a file's at one moment, and gives the outcome for each. Some thousands
     /// at a time is best. It fails as a whole only if a key is malformed or named twice, or there are over 32.
     pub async fn retag(&self, files: &[Ino], retag: &Retag, by: &Tagger) -> Result<Vec<Result<()>>> {
-        let set = retag.set.iter().map(|tag| (tag.key(), Some(tag.value())));
-        let mut xattrs = Vec::new();
-        for (key, value) in set.chain(retag.remove.iter().map(|key| (&key[..], None))) {
-            let name = [XATTR_PREFIX, key].concat();
-            super::xattrs::check_xattr(&name, value.as_deref().unwrap_or_default())?;
-            if xattrs.len() == MAX_KEYS || xattrs.iter().any(|(other, _)| *other == name) {
-                return Err(Error::Invalid("too many keys, or one twice"));
-            }
-            xattrs.push((name, value));
-        }
-        let effect = if retag.set.is_empty() { Effect::Deletes } else { Effect::Adds };
-        let are_near = |a: &Key, b: &Key| b.ino.0 - a.ino.0 <= NEAR && range::group(a.ino).contains(b);
-        let (keys, places) = distinct(files, Key::inode);
-        let change = |txn: &mut Txn, key: &Key| {
-            txn.afterwards(|state, ino| state.expect_scattered(ino), key.ino);
-            by.change(txn, key.ino, &xattrs)
-        };
-        let outcomes = self.core.in_clusters(&keys, are_near, effect, change).await;
-        Ok(places.into_iter().map(|place| outcomes[place].clone()).collect())
+        self.retag_each(&Vec::from_iter(files.iter().copied().map(Ok)), &[retag], by).await
     }
 
     /// The same by paths from the directory `top`. They have no `.` or `..`, and no link is followed.
@@ -155,10 +156,57 @@ impl Node {
         retag: &Retag,
         by: &Tagger,
     ) -> Result<Vec<Result<()>>> {
-        let found = self.follow_all(top, paths, by).await;
-        let files = Vec::from_iter(found.iter().flatten().copied());
-        let mut outcomes = self.retag(&files, retag, by).await?.into_iter();
-        Ok(found.into_iter().map(|file| file.and_then(|_| outcomes.next().expect("each has one"))).collect())
+        self.retag_each_path(top, paths, &[retag], by).await
+    }
+
+    /// The same with one of `retags` for all paths, or one for each. An empty one only shows whether its file can be tagged.
+    pub async fn retag_each_path(
+        &self,
+        top: Ino,
+        paths: &[&[u8]],
+        retags: &[&Retag],
+        by: &Tagger,
+    ) -> Result<Vec<Result<()>>> {
+        self.retag_each(&self.follow_all(top, paths, by).await, retags, by).await
+    }
+
+    async fn retag_each(
+        &self,
+        files: &[Result<Ino>],
+        retags: &[&Retag],
+        by: &Tagger,
+    ) -> Result<Vec<Result<()>>> {
+        if ![1, files.len()].contains(&retags.len()) {
+            return Err(Error::Invalid("give one change for all files, or one for each"));
+        }
+        let xattrs: Vec<_> = retags.iter().map(|retag| retag.xattrs()).collect::<Result<_>>()?;
+        let effect =
+            if retags.iter().all(|retag| retag.set.is_empty()) { Effect::Deletes } else { Effect::Adds };
+        let are_near = |a: &Key, b: &Key| b.ino.0 - a.ino.0 <= NEAR && range::group(a.ino).contains(b);
+        let mut changes = Vec::from_iter(
+            files
+                .iter()
+                .zip((0..xattrs.len()).cycle())
+                .filter_map(|(file, at)| Some((*file.as_ref().ok()?, at))),
+        );
+        let (keys, places) = distinct(&Vec::from_iter(changes.iter().map(|(ino, _)| *ino)), Key::inode);
+        changes.sort_unstable();
+        changes.dedup();
+        let change = |txn: &mut Txn, key: &Key| {
+            txn.afterwards(|state, ino| state.expect_scattered(ino), key.ino);
+            match changes[changes.partition_point(|(ino, _)| *ino < key.ino)..] {
+                [_, (next, _), ..] if next == key.ino => {
+                    Err(Error::Invalid("a file is given two changes").into())
+                }
+                ref from_here => by.change(txn, key.ino, &xattrs[from_here[0].1]),
+            }
+        };
+        let outcomes = self.core.in_clusters(&keys, are_near, effect, change).await;
+        let mut outcomes = places.into_iter().map(|place| outcomes[place].clone());
+        Ok(files
+            .iter()
+            .map(|file| file.clone().and_then(|_| outcomes.next().expect("each has one")))
+            .collect())
     }
 
     async fn follow_all(&self, top: Ino, paths: &[&[u8]], by: &Tagger) -> Vec<Result<Ino>> {

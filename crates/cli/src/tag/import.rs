@@ -1,0 +1,75 @@
+//! `shoal tag import`.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use shoal_cluster::Bar;
+use shoal_tagging::{Cells, Import, Mount, Pass};
+
+#[derive(Args)]
+#[command(
+    after_help = "The header has `path`, and a column for each key. An empty cell leaves that tag alone:
+
+    path,survey,depth_m
+    NR-7/cast-1.nc,NR-7,212.5
+
+Every row and every file is checked first, so a mistake changes nothing. It syncs before it exits."
+)]
+pub struct Importing {
+    /// A directory of a mount, from which the manifest's paths start
+    mount: PathBuf,
+    /// The manifest, or `-` for standard input
+    #[arg(value_name = "FILE.csv")]
+    manifest: PathBuf,
+    /// The sign before a number's fraction. The other sign groups thousands
+    #[arg(long, value_name = "SIGN")]
+    decimal: Option<Decimal>,
+    /// Keep values as they are: trim no spaces, convert no numbers, and refuse no dates or encodings
+    #[arg(long, conflicts_with = "decimal")]
+    verbatim: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Decimal {
+    Comma,
+    Point,
+}
+
+impl Importing {
+    pub fn run(self) -> Result<()> {
+        let mount = Mount::open(&self.mount).with_context(|| self.mount.display().to_string())?;
+        self.apply(&mount).with_context(|| self.manifest.display().to_string())?;
+        Bar::during("Syncing", || mount.sync()).context("the changes may be lost, since the sync failed")
+    }
+
+    fn apply(&self, mount: &Mount) -> Result<()> {
+        let cells = match self.decimal {
+            Some(Decimal::Comma) => Cells::DecimalComma,
+            Some(Decimal::Point) => Cells::DecimalPoint,
+            None if self.verbatim => Cells::Verbatim,
+            None => Cells::BySeparator,
+        };
+        let source: Box<dyn Read> = if self.manifest == Path::new("-") {
+            Box::new(io::stdin())
+        } else {
+            Box::new(File::open(&self.manifest)?)
+        };
+        let mut import = Import::open(source, cells)?;
+        let (mut bar, mut pass, mut checked) = (Bar::of_files("Checking", None), Pass::Check, 0);
+        while let Some(batch) = import.next_batch()? {
+            if std::mem::replace(&mut pass, batch.pass) != pass {
+                drop(bar);
+                bar = Bar::of_files("Changing tags", Some(checked));
+            }
+            match pass {
+                Pass::Check => mount.apply(&batch.rows).map(|()| checked += batch.rows.len())?,
+                Pass::Tag => mount.apply(&batch.rows).context(shoal_tagging::PARTLY_DONE)?,
+            }
+            bar.advance(batch.rows.len());
+        }
+        Ok(())
+    }
+}

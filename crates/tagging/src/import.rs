@@ -1,0 +1,105 @@
+//! The two passes of an import.
+//!
+//! The second reads the rows back from a temporary file. So memory stays fixed, the manifest may be a pipe, and what is
+//! set is what was checked, even if the manifest is saved again meanwhile.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+
+use serde::{Deserialize, Serialize};
+use shoal_format::codec;
+use shoal_node::Retag;
+
+use crate::manifest::{Cells, Manifest};
+use crate::{Error, Result};
+
+/// A batch ends at either limit.
+const BATCH_ROWS: usize = 1 << 15;
+const BATCH_BYTES: u64 = 8 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Row {
+    /// The line of the manifest on which it begins.
+    pub number: u64,
+    pub path: Vec<u8>,
+    pub retag: Retag,
+}
+
+impl Row {
+    pub fn failed(&self, cause: io::Error) -> Error {
+        Error::File { row: self.number, path: self.path.clone(), cause }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    /// The rows have no tags, so to apply them only shows whether their files can be tagged.
+    Check,
+    Tag,
+}
+
+pub struct Batch {
+    pub pass: Pass,
+    /// Sorted by path, with each path once.
+    pub rows: Vec<Row>,
+}
+
+/// Gives the batches of both passes. The caller applies each in turn, and stops at the first failure.
+pub struct Import<R> {
+    /// `None` once it has been read to its end.
+    manifest: Option<Manifest<R>>,
+    spool: File,
+    /// The lengths of the batches in `spool` that are yet to be given again.
+    spooled: std::collections::VecDeque<usize>,
+}
+
+impl<R: Read> Import<R> {
+    pub fn open(source: R, cells: Cells) -> Result<Self> {
+        let manifest = Some(Manifest::open(source, cells)?);
+        Ok(Self { manifest, spool: tempfile::tempfile().map_err(Error::Spool)?, spooled: [].into() })
+    }
+
+    pub fn next_batch(&mut self) -> Result<Option<Batch>> {
+        if let Some(manifest) = &mut self.manifest {
+            let mut rows = read_batch(manifest)?;
+            if !rows.is_empty() {
+                let encoded = codec::encode(&rows);
+                self.spool.write_all(&encoded).map_err(Error::Spool)?;
+                self.spooled.push_back(encoded.len());
+                rows.iter_mut().for_each(|row| row.retag = Retag::default());
+                return Ok(Some(Batch { pass: Pass::Check, rows }));
+            }
+            self.manifest = None;
+            self.spool.rewind().map_err(Error::Spool)?;
+        }
+        let Some(len) = self.spooled.pop_front() else { return Ok(None) };
+        let mut encoded = vec![0; len];
+        self.spool.read_exact(&mut encoded).map_err(Error::Spool)?;
+        let mut rows: Vec<Row> =
+            codec::decode(&encoded, "rows").map_err(|why| Error::Spool(io::Error::other(why)))?;
+        rows.retain(|row| !row.retag.set.is_empty());
+        Ok(Some(Batch { pass: Pass::Tag, rows }))
+    }
+}
+
+/// Rows with one path are joined, since a batch's rows are applied in no order. The later row's value for a key wins.
+fn read_batch(manifest: &mut Manifest<impl Read>) -> Result<Vec<Row>> {
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    while rows.len() < BATCH_ROWS
+        && bytes < BATCH_BYTES
+        && let Some(row) = manifest.next_row()?
+    {
+        bytes += codec::size(&row);
+        rows.push(row);
+    }
+    rows.sort_by(|a, b| a.path.cmp(&b.path));
+    rows.dedup_by(|later, earlier| {
+        let is_same = later.path == earlier.path;
+        if is_same {
+            earlier.retag.set.retain(|old| later.retag.set.iter().all(|new| new.key() != old.key()));
+            earlier.retag.set.append(&mut later.retag.set);
+        }
+        is_same
+    });
+    Ok(rows)
+}

@@ -1,0 +1,96 @@
+//! Turns a cell into a tag's value. Spreadsheets save numbers and dates as their locale shows them, and ranges find only
+//! `1234.5` and `2024-03-01`. What has one meaning is converted, and what could have two is refused.
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use regex_lite::Regex;
+
+/// How a manifest's cells are read.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Cells {
+    /// Commas in numbers are decimal if semicolons separate the cells. Otherwise such a number is refused.
+    #[default]
+    BySeparator,
+    /// `1.234,5` is 1234.5.
+    DecimalComma,
+    /// `1,234.5` is 1234.5.
+    DecimalPoint,
+    /// Nothing is trimmed, converted or refused.
+    Verbatim,
+}
+
+macro_rules! pattern {
+    ($name:ident, $text:literal) => {
+        static $name: LazyLock<Regex> = LazyLock::new(|| Regex::new($text).expect("the pattern is sound"));
+    };
+}
+pattern!(WITH_COMMA, r"^[+-]?(\d+|[1-9]\d{0,2}(\.\d{3})+)(,\d+([eE][+-]?\d+)?)?$");
+pattern!(WITH_POINT, r"^[+-]?(\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d+([eE][+-]?\d+)?)?$");
+pattern!(
+    LOCAL_DATE,
+    r"^(\d\d?/\d\d?/(\d\d){1,2}|\d\d?[.-]\d\d?[.-](19|20)\d\d|\d{4}/\d\d?/\d\d?)( \d\d?:\d\d.*)?$"
+);
+
+pub struct Values {
+    cells: Cells,
+    has_semicolons: bool,
+    /// The first number that had a decimal comma, and the first such as `1.234`, whose point may then group thousands.
+    with_comma: Option<String>,
+    with_doubtful_point: Option<String>,
+}
+
+impl Values {
+    pub fn new(cells: Cells, separator: u8) -> Self {
+        Self { cells, has_semicolons: separator == b';', with_comma: None, with_doubtful_point: None }
+    }
+
+    pub fn of<'a>(&mut self, cell: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
+        if self.cells == Cells::Verbatim {
+            return Ok(cell.into());
+        }
+        let text = super::text(cell)?.trim();
+        let converted = if text.starts_with(|first: char| first.is_ascii_digit() || "+-".contains(first)) {
+            self.convert(text)?
+        } else {
+            None
+        };
+        let converted = converted.or_else(|| text.contains("\r\n").then(|| text.replace("\r\n", "\n")));
+        Ok(converted.map_or(text.as_bytes().into(), |text| text.into_bytes().into()))
+    }
+
+    fn convert(&mut self, text: &str) -> Result<Option<String>, String> {
+        // Most numbers can be read in only one way, and need no pattern.
+        if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
+            return Ok(None);
+        }
+        if LOCAL_DATE.is_match(text) {
+            return Err(format!(
+                "no range would find the date `{text}`; save dates as 2024-03-31, or give --verbatim"
+            ));
+        }
+        let as_comma = WITH_COMMA.is_match(text).then(|| text.replace('.', "").replace(',', "."));
+        let as_point = WITH_POINT.is_match(text).then(|| text.replace(',', ""));
+        let advice = "give --decimal comma or --decimal point, or --verbatim to keep cells as they are";
+        let converted = match (self.cells, as_comma, as_point) {
+            (Cells::DecimalComma, number, _) | (Cells::DecimalPoint, _, number) => return Ok(number),
+            (_, Some(_), Some(_)) if !text.contains(',') => {
+                self.with_doubtful_point.get_or_insert_with(|| text.into());
+                None
+            }
+            (_, None, None) => None,
+            _ if !text.contains(',') => None,
+            (_, Some(number), _) if self.has_semicolons => {
+                self.with_comma.get_or_insert_with(|| text.into());
+                Some(number)
+            }
+            _ => return Err(format!("the comma in `{text}` could be a decimal comma or not; {advice}")),
+        };
+        match (&self.with_comma, &self.with_doubtful_point) {
+            (Some(comma), Some(point)) => Err(format!(
+                "beside `{comma}`, the point in `{point}` could be a decimal point or not; {advice}"
+            )),
+            _ => Ok(converted),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Reads a manifest's rows, as Excel, LibreOffice, pandas or `shoal search --csv` saved them.
+
+mod cells;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::io::{Chain, Cursor, Read};
+
+use csv::ByteRecord;
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use shoal_format::Tag;
+use shoal_format::spreadsheet::unescape;
+use shoal_node::Retag;
+
+pub use self::cells::Cells;
+use self::cells::Values;
+use self::records::Records;
+use crate::{Error, Result, Row};
+
+/// The header begins within so many bytes.
+const MAX_TITLE_BYTES: u64 = 1 << 16;
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// Columns that `shoal search --csv` writes, and that are no tags.
+const ATTRIBUTES: [&str; 6] = ["@size", "@mtime", "@uid", "@type", "@name", "@inode"];
+
+#[derive(PartialEq)]
+enum Column {
+    Path,
+    Key(String),
+    Ignored,
+}
+
+/// The start of a manifest, which has been read once in a search for the header, and then the rest.
+type Reread<R> = Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>;
+
+pub struct Manifest<R> {
+    records: Records<Reread<R>>,
+    columns: Vec<Column>,
+    values: Values,
+}
+
+impl<R: Read> Manifest<R> {
+    pub fn open(source: R, cells: Cells) -> Result<Self> {
+        let mut source = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
+        let mut start = Vec::new();
+        source.by_ref().take(MAX_TITLE_BYTES).read_to_end(&mut start).map_err(Error::Read)?;
+        let headers =
+            SEPARATORS.into_iter().filter_map(|separator| Some((find_header(&start, separator)?, separator)));
+        let (row, separator) = headers.min_by_key(|(row, _)| *row).ok_or(Error::NoHeader)?;
+        let mut records = Records::new(Cursor::new(start).chain(source), separator);
+        let columns = loop {
+            let (line, record) = records.next()?.ok_or(Error::NoHeader)?;
+            if line == row {
+                break columns(record).map_err(|why| Error::Row { row, why })?;
+            }
+        };
+        Ok(Self { records, columns, values: Values::new(cells, separator) })
+    }
+
+    pub fn next_row(&mut self) -> Result<Option<Row>> {
+        let (number, record) = loop {
+            match self.records.next()? {
+                Some((_, record)) if record.as_slice().trim_ascii().is_empty() => {}
+                Some(found) => break found,
+                None => return Ok(None),
+            }
+        };
+        let bad = |why: String| Error::Row { row: number, why };
+        if record.len() > self.columns.len() {
+            return Err(bad(format!(
+                "it has {} cells, and the header has {}",
+                record.len(),
+                self.columns.len()
+            )));
+        }
+        let mut row = Row { number, path: Vec::new(), retag: Retag::default() };
+        for (column, cell) in self.columns.iter().zip(record.iter().map(unescape)) {
+            match column {
+                Column::Path => row.path = cell.to_vec(),
+                Column::Key(key) => {
+                    let bad = |why: String| bad(format!("column `{}`: {why}", key.escape_debug()));
+                    let value = self.values.of(cell).map_err(bad)?;
+                    if !value.is_empty() {
+                        row.retag
+                            .set
+                            .push(Tag::new(key.as_bytes(), &value).map_err(|why| bad(why.to_string()))?);
+                    }
+                }
+                Column::Ignored => {}
+            }
+        }
+        if row.path.is_empty() { Err(bad("it has no path".into())) } else { Ok(Some(row)) }
+    }
+}
+
+fn text(cell: &[u8]) -> std::result::Result<&str, String> {
+    str::from_utf8(cell).map_err(|_| {
+        format!("`{}` is not UTF-8; save the file as CSV in UTF-8", cell[..cell.len().min(60)].escape_ascii())
+    })
+}
+
+fn is_path(name: &[u8]) -> bool {
+    name.trim_ascii().eq_ignore_ascii_case(b"path")
+}
+
+/// The line of the first record that has `path` and another cell. What comes before it is a title.
+fn find_header(start: &[u8], separator: u8) -> Option<u64> {
+    let mut records = Records::new(start, separator);
+    loop {
+        let (line, record) = records.next().ok()??;
+        if record.len() > 1 && record.iter().any(is_path) {
+            return Some(line);
+        }
+    }
+}
+
+fn columns(header: &ByteRecord) -> std::result::Result<Vec<Column>, String> {
+    let mut columns = Vec::new();
+    for cell in header {
+        let name = text(unescape(cell))?.trim();
+        let column = if is_path(name.as_bytes()) {
+            Column::Path
+        } else if name.is_empty() || ATTRIBUTES.contains(&name) {
+            Column::Ignored
+        } else {
+            let key = name.strip_prefix("tag=").unwrap_or(name);
+            Tag::new(key.as_bytes(), b"")
+                .map_err(|why| format!("column `{}`: {why}", name.escape_debug()))?;
+            Column::Key(key.into())
+        };
+        if column != Column::Ignored && columns.contains(&column) {
+            return Err(format!("the header has `{}` twice", name.escape_debug()));
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}

@@ -1,0 +1,81 @@
+use super::*;
+
+fn read(source: impl Read, cells: Cells) -> Result<String> {
+    let (mut manifest, mut all) = (Manifest::open(source, cells)?, Vec::new());
+    while let Some(row) = manifest.next_row()? {
+        all.extend(row.path);
+        for tag in row.retag.set {
+            all.extend([b" ", tag.key(), b"=", &tag.value()].concat());
+        }
+        all.push(b'|');
+    }
+    Ok(String::from_utf8_lossy(&all).into())
+}
+
+#[test]
+fn every_way_of_saving_gives_the_same_tags() {
+    let clean = "path,lat,site\na,54.25,\"Å, \"\"x\"\"\ny\"\nb c,-3,\n";
+    let utf16 = Vec::from_iter(format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes));
+    let saved: [&[u8]; 9] = [
+        clean.as_bytes(),
+        clean.trim_end().as_bytes(),
+        &utf16,
+        &format!("\u{feff}{}", clean.replace('\n', "\r\n")).into_bytes(),
+        &format!("\"Casts; by path, 2026\",,\n,,\n\n{clean},,\n \n").into_bytes(),
+        "sep=;\nPATH;lat;site\na;54,25;\"Å, \"\"x\"\"\ny\"\n;;\nb c;-3;\n".as_bytes(),
+        ",lat, Path ,site,@size\n0, 54.25 ,a,\"Å, \"\"x\"\"\ny\",7\n1,-3,b c,,8\n".as_bytes(),
+        "path\tlat\ttag=site\ra\t54.25\t\"Å, \"\"x\"\"\ny\"\rb c\t-3\r".as_bytes(),
+        "\u{feff}\"path\",\"lat\",\"site\"\n\"a\",\"54.25\",\"Å, \"\"x\"\"\ny\"\n\"b c\",\"-3\",\"\""
+            .as_bytes(),
+    ];
+    for manifest in saved {
+        let tags = read(manifest, Cells::BySeparator).unwrap();
+        assert_eq!(tags, "a lat=54.25 site=Å, \"x\"\ny|b c lat=-3|", "{}", manifest.escape_ascii());
+    }
+}
+
+#[test]
+fn a_mistake_or_a_doubt_names_its_row_and_its_cause() {
+    let long = format!("path,k\na,{}", "x".repeat(1025));
+    let cases: [(&[u8], &str); 13] = [
+        (b"", "no header"),
+        (b"file,k\na,1", "no header"),
+        (b"path,k,k\n", "row 1: the header has `k` twice"),
+        (b"title\npath,a=b\n", "row 2: column `a=b`"),
+        (b"path,k\r\n\r\na,1\r\n\r\nb,1,\r\n", "row 5: it has 3 cells"),
+        (b"path,k\na,\"1\n2\"\n,1", "row 4: it has no path"),
+        (long.as_bytes(), "row 2: column `k`: a tag's value may be at most 1024"),
+        (b"path,k\na,\"1\nb,2\n", "row 2: a quote is never closed"),
+        (b"path,k\na,Troms\xf8", "row 2: column `k`: `Troms\\xf8` is not UTF-8"),
+        (b"path,k\na,\"1,234\"", "row 2: column `k`: the comma in `1,234`"),
+        (b"path;k\na;1.234\nb;0,5", "row 3: column `k`: beside `0,5`, the point in `1.234`"),
+        (b"path,k\na,01/02/2024", "row 2: column `k`: no range would find the date"),
+        (b"path;k\ra;31.03.2024 09:30", "row 2: column `k`: no range would find the date"),
+    ];
+    for (manifest, start) in cases {
+        let message = read(manifest, Cells::BySeparator).unwrap_err().to_string();
+        assert!(message.starts_with(start), "{message}");
+    }
+}
+
+#[test]
+fn an_endless_row_is_refused() {
+    for byte in *b"x\n" {
+        let error = read(b"path,k\na,\"".chain(std::io::repeat(byte)), Cells::BySeparator).unwrap_err();
+        assert!(error.to_string().starts_with("row 2: it is longer than 1 MiB"), "{error}");
+    }
+}
+
+#[test]
+fn options_settle_what_is_in_doubt_and_text_stays_text() {
+    let manifest = b"path;a;b;c;d;e\nf;1.234;1,234;1.234,5;1,2,3;'=1+1\n";
+    for (cells, tags) in [
+        (Cells::DecimalComma, "f a=1234 b=1.234 c=1234.5 d=1,2,3 e==1+1|"),
+        (Cells::DecimalPoint, "f a=1.234 b=1234 c=1.234,5 d=1,2,3 e==1+1|"),
+        (Cells::Verbatim, "f a=1.234 b=1,234 c=1.234,5 d=1,2,3 e==1+1|"),
+    ] {
+        assert_eq!(read(&manifest[..], cells).unwrap(), tags);
+    }
+    let plain = read(&b"path;a;b;c;d\nf;007;10.100.200.100;2024-03-01;1.250\n"[..], Cells::BySeparator);
+    assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250|");
+}

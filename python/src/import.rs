@@ -1,0 +1,97 @@
+//! Tags files from a manifest, through a mount or a node.
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use shoal_format::Ino;
+use shoal_format::tag::XATTR_PREFIX;
+use shoal_node::{Aim, Tagger};
+use shoal_tagging::{Cells, Error, Import, Mount, PARTLY_DONE, Pass, Row};
+
+use crate::errors::{io_error, value_error};
+use crate::joined::{Joined, follow};
+use crate::library::Library;
+use crate::wait::in_background;
+
+#[derive(FromPyObject)]
+pub enum Volume<'py> {
+    Node(Bound<'py, Library>),
+    Mount(PathBuf),
+}
+
+/// Says how many files it tagged. It doesn't sync.
+#[pyfunction]
+pub fn import_tags(
+    py: Python,
+    volume: Volume,
+    manifest: PathBuf,
+    decimal: Option<&str>,
+    verbatim: bool,
+) -> PyResult<usize> {
+    let cells = match (decimal, verbatim) {
+        (None, false) => Cells::BySeparator,
+        (None, true) => Cells::Verbatim,
+        (Some("comma"), false) => Cells::DecimalComma,
+        (Some("point"), false) => Cells::DecimalPoint,
+        _ => return Err(value_error("`decimal` is 'comma' or 'point', and doesn't go with `verbatim`")),
+    };
+    let source = py.detach(|| File::open(&manifest));
+    let source =
+        source.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", manifest.display())))?;
+    let import = py.detach(|| Import::open(source, cells)).map_err(|error| raise(error, Pass::Check))?;
+    match volume {
+        Volume::Mount(dir) => {
+            let mount = py.detach(|| Mount::open(&dir))?;
+            run(py, import, |rows| Ok(py.detach(|| mount.apply(&rows))))
+        }
+        Volume::Node(library) => run(py, import, |rows| {
+            let joined = library.get().joined()?;
+            in_background(py, joined.node.env(), Default::default(), apply(joined.clone(), rows))
+        }),
+    }
+}
+
+fn run(
+    py: Python,
+    mut import: Import<File>,
+    apply: impl Fn(Vec<Row>) -> PyResult<Result<(), Error>>,
+) -> PyResult<usize> {
+    let mut tagged = 0;
+    while let Some(batch) = py.detach(|| import.next_batch()).map_err(|error| raise(error, Pass::Check))? {
+        py.check_signals()?;
+        tagged += if batch.pass == Pass::Tag { batch.rows.len() } else { 0 };
+        apply(batch.rows)?.map_err(|error| raise(error, batch.pass))?;
+    }
+    Ok(tagged)
+}
+
+/// What the node skips in bulk, such as a directory, is then tagged by itself.
+async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<(), Error> {
+    let (retags, paths): (Vec<_>, Vec<_>) = rows.iter().map(|row| (&row.retag, &row.path[..])).unzip();
+    let outcomes =
+        joined.node.retag_each_path(Ino::ROOT, &paths, &retags, &Tagger::ROOT).await.unwrap_or_default();
+    let mut rest = Vec::from_iter((0..rows.len()).filter(|at| !matches!(outcomes.get(*at), Some(Ok(())))));
+    rest.sort_by_key(|at| rows[*at].number);
+    for at in rest {
+        let row = &rows[at];
+        let xattrs = row.retag.set.iter().map(|tag| ([XATTR_PREFIX, tag.key()].concat(), Some(tag.value())));
+        let xattrs = Vec::from_iter(xattrs);
+        let outcome =
+            follow(|| joined.taggable(&row.path, Aim::Write), |ino| joined.change(ino, &xattrs)).await;
+        outcome.map_err(|error| row.failed(io_error(error)))?;
+    }
+    Ok(())
+}
+
+fn raise(error: Error, pass: Pass) -> PyErr {
+    let message = if pass == Pass::Tag { format!("{PARTLY_DONE}: {error}") } else { error.to_string() };
+    match error {
+        Error::NoHeader | Error::Row { .. } => value_error(message),
+        Error::File { cause, .. } | Error::Spool(cause) | Error::Read(cause) => {
+            io::Error::new(cause.kind(), message).into()
+        }
+    }
+}
