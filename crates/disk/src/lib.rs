@@ -143,7 +143,7 @@ pub trait Disk: Send + Sync {
         Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
     }
 
-    /// For the first disk: fails if it would refuse `claim`. It changes nothing.
+    /// Fails if this disk would refuse `claim`. It changes nothing.
     async fn check_claim(&self, _: &Label, _: &Claim) -> Result<()> {
         Ok(())
     }

@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use shoal_format::VolumeId;
 use shoal_format::journal::{Batch, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS, Note, RECEIPT_OFFSETS, SPARE_DISK};
@@ -48,12 +49,7 @@ impl Notes {
         for (disk, label) in volume.strays().await? {
             notes.all.extend(read_disk(&*disk, &label).await?.1);
         }
-        let mut claims = Vec::new();
-        for note in &notes.all {
-            let spare = Batch::open(volume.id(), note.journal, &note.batch);
-            claims.push(spare.map_or(Ok(note.progress.clone()), |batch| batch.progress())?);
-        }
-        require(volume, claims.into_iter().flat_map(|claim| claim.into_iter().enumerate())).await?;
+        require(volume, demands(volume.id(), &notes.all)?).await?;
         Ok(notes)
     }
 
@@ -71,6 +67,32 @@ impl Notes {
         let spares = self.all.iter().filter_map(|note| Batch::open(volume.id(), pos, &note.batch));
         spares.max_by_key(|batch| batch.term)
     }
+}
+
+/// How far these notes say that each disk had come, by its index.
+fn demands(volume: VolumeId, notes: &[Note]) -> Result<BTreeSet<(usize, Progress)>> {
+    let mut demands = BTreeSet::new();
+    for note in notes {
+        let spare = Batch::open(volume, note.journal, &note.batch);
+        demands.extend(
+            spare.map_or(Ok(note.progress.clone()), |batch| batch.progress())?.into_iter().enumerate(),
+        );
+    }
+    Ok(demands)
+}
+
+/// For disks that are still closed: fails if the notes on any show that another is old.
+pub(crate) async fn require_together(disks: &[(&dyn Disk, &Label)]) -> Result<()> {
+    let read = try_join_all(disks.iter().map(|(disk, label)| read_disk(*disk, label))).await?;
+    let notes = Vec::from_iter(read.into_iter().flat_map(|(_, found)| found));
+    for (index, progress) in demands(disks[0].1.volume, &notes)? {
+        if let Some((disk, _)) = disks.iter().find(|(_, label)| label.index == index)
+            && !disk.has_reached(progress).await?
+        {
+            return Err(old_copy(index, *disk));
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless the disk with each index has reached that progress. Those that aren't open are left out.

@@ -231,8 +231,8 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::Attend(report)).await?.call.map(|call| *call))
     }
 
-    async fn check_claim(&self, _: &Label, claim: &Claim) -> Result<()> {
-        self.until_allowed(claim).await.map(drop)
+    async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
+        if label.index == 0 { self.until_allowed(claim).await.map(drop) } else { Ok(()) }
     }
 
     async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {

@@ -99,8 +99,25 @@ fn is_led(record: &Record) -> io::Result<bool> {
     Ok(record.read()?.0 != before)
 }
 
-/// For the first image. It changes nothing.
-pub fn check(record: &Record, volume: VolumeId, kind: &ClaimKind) -> Verdict<()> {
+/// It changes nothing.
+pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
+    match (label.index, kind) {
+        (0, _) => check_first(record, label.volume, kind),
+        // A new copy has no record. One that an interrupted claim has opened has this name.
+        (_, ClaimKind::Copy(copy))
+            if stamp::judge(record)?.is_ok()
+                && marks::read(&record.image)?.copy.is_none_or(|marked| marked.name != copy.name) =>
+        {
+            Ok(Err(format!(
+                "the image named as disk {} belongs to the volume itself, or to another copy; make a copy with `rbd cp`, and name that",
+                label.index
+            )))
+        }
+        _ => Ok(look(record, label, kind)?.map(drop)),
+    }
+}
+
+fn check_first(record: &Record, volume: VolumeId, kind: &ClaimKind) -> Verdict<()> {
     if why_closed(record, volume)?.is_none() {
         if is_led(record)? {
             return Ok(Err(
@@ -143,7 +160,11 @@ pub fn carry_out(record: &Record, writable: &Image, label: &Label, kind: &ClaimK
             }
         }
     }
-    marks::change(writable, |marks| marks.claim(kind))?;
+    let left = Some(stamp::read(writable)?).filter(|found| found.branch != own.next_branch);
+    marks::change(writable, |marks| {
+        marks.claim(kind);
+        left.inspect(|left| marks.leave(*left));
+    })?;
     for pointer in &formers.pointers {
         if !pointer.point_at(&ours)? {
             return interrupted();

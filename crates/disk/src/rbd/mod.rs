@@ -37,7 +37,7 @@ use tokio::sync::OnceCell;
 pub use self::blocklist::a_name_in_each_group;
 use self::image::{Image, Request};
 use self::record::Record;
-use self::stamp::HEADER_BYTES;
+use self::stamp::{HEADER_BYTES, Stamp};
 use crate::address::{Neighbours, RBD};
 use crate::bounds::Bounds;
 use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic, Written};
@@ -342,9 +342,10 @@ impl Disk for RbdDisk {
         Ok(())
     }
 
-    /// The stamp stands for the count of flushes. An image has no boots, and its fences aren't in it.
+    /// The stamp stands for the count of flushes. Its branch stands for a boot, and its fences aren't in it.
     fn progress(&self) -> Progress {
-        Progress { flushes: self.0.record.furthest.load(SeqCst), ..Progress::default() }
+        let Record { furthest, branch, .. } = &*self.0.record;
+        Progress { flushes: furthest.load(SeqCst), boot_id: branch.load(SeqCst), ..Progress::default() }
     }
 
     fn history(&self) -> u64 {
@@ -363,7 +364,15 @@ impl Disk for RbdDisk {
     }
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
-        Ok(self.ask(stamp::verify).await? >= progress.flushes)
+        let (seen, is_witness) =
+            (Stamp { count: progress.flushes, branch: progress.boot_id }, self.0.is_witness);
+        self.ask(move |record| {
+            if !is_witness {
+                stamp::verify(record)?;
+            }
+            Ok(marks::read(&record.image)?.has_reached(stamp::read(&record.image)?, seen))
+        })
+        .await
     }
 
     fn copy(&self) -> Option<Fork> {
@@ -386,8 +395,8 @@ impl Disk for RbdDisk {
     }
 
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
-        let (volume, kind) = (label.volume, claim.kind.clone());
-        self.ask(move |record| claim::check(record, volume, &kind)).await?.map_err(Error::Volume)
+        let (label, kind) = (*label, claim.kind.clone());
+        self.ask(move |record| claim::check(record, &label, &kind)).await?.map_err(Error::Volume)
     }
 
     async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {

@@ -9,7 +9,7 @@ use shoal_format::witness::{Claim, ClaimKind};
 
 use super::Labelled;
 use crate::added::{copy_id, may_be_anothers};
-use crate::{Access, Device, Error, Result, read_signpost};
+use crate::{Access, Device, Error, Result, notes, read_signpost};
 
 /// Several of a leader's beats.
 const BEATS: Duration = Duration::from_secs(1);
@@ -40,6 +40,11 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim) -> Res
     if let ClaimKind::Copy(_) = claim.kind {
         refuse_disks_in_use(env, &further).await?;
     }
+    try_join_all(further.iter().map(|it| it.disk.check_claim(&it.label, claim))).await?;
+    if !further.is_empty() {
+        let all = Vec::from_iter([first].into_iter().chain(&further).map(|it| (&*it.disk, &it.label)));
+        notes::require_together(&all).await?;
+    }
     give(&further, claim).await?;
     first.disk.claim(&first.label, claim).await
 }
@@ -54,6 +59,15 @@ async fn unnamed_disks(named: &[Labelled], kind: &ClaimKind) -> Result<Vec<Label
     let mut last = named[first.label.disks - 1].clone();
     while let Some(signpost) = read_signpost(&*last.disk, &last.label).await? {
         if let Some(disk) = named.iter().find(|disk| disk.label == signpost.label) {
+            if matches!(kind, ClaimKind::Copy(_))
+                && disk.device.name() == signpost.address
+                && disk.disk.copy().is_none()
+            {
+                return Err(Error::Volume(format!(
+                    "the volume's own disk {} was added at {}, so that is no copy; serve its copy at another address, and name that",
+                    signpost.label.index, signpost.address
+                )));
+            }
             last = disk.clone();
             continue;
         }
