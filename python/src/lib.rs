@@ -12,6 +12,7 @@ mod import;
 mod joined;
 mod library;
 mod search;
+mod snapshots;
 mod text;
 mod wait;
 
@@ -28,6 +29,7 @@ mod _native {
         import::import_tags,
         library::Library,
         search::{Index, Search},
+        snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
     };
 

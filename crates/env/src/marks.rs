@@ -127,6 +127,14 @@ pub enum Mark {
     IndexFrozen,
     IndexRebuilt,
     FreeTreeRebuilt,
+    SnapshotMade,
+    /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
+    SnapshotBytesHeld,
+    SnapshotBytesHandedDown,
+    SnapshotBytesReleased,
+    /// A snapshot's map was damaged, or its held tree.
+    SnapshotScanned,
+    HeldTreeDropped,
     CompactionSlice,
     CompactionResumed,
     IndexPurged,
@@ -181,6 +189,8 @@ pub enum Mark {
     /// Pages were invalidated that may have been pinned; and bytes have landed in such pages since.
     PagesWatched,
     LateBytesMerged,
+    /// Such pages were let go of.
+    WatchesEnded,
     /// Pages had changed again just after their write-back, and were made dirty in case a direct read had done that.
     PagesDirtied,
     ViewRefreshed,

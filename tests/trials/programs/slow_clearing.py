@@ -6,7 +6,7 @@ import ctypes, mmap, os, signal, struct, sys, threading, time
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 threading.excepthook = lambda error: sys.excepthook(*error[:3])
-libc = ctypes.CDLL(None)
+libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 EMPTY_PATH, DONT_SYNC, SIZE = 0x1000, 0x4000, 0x200
 LONG, SHORT, MAPPINGS, PROCESSES = 16384, 5000, 50_000, 4
@@ -16,6 +16,13 @@ def kernels_size(file):
     found = ctypes.create_string_buffer(256)
     assert libc.statx(file, b"", EMPTY_PATH | DONT_SYNC, SIZE, found) == 0
     return struct.unpack_from("Q", found, 40)[0]
+
+
+def send_once(sink, file, offset, count):
+    """Python's own call hides `EINTR`."""
+    if (sent := libc.sendfile(sink, file, ctypes.byref(ctypes.c_long(offset)), ctypes.c_size_t(count))) < 0:
+        raise OSError(ctypes.get_errno(), "sendfile")
+    return sent
 
 
 def map_often(file):
@@ -35,7 +42,7 @@ def must_lack_twins(file):
 def cached(file, view, count):
     """The file's first bytes, by each way that goes through the kernel's cache. `view` is writable, and its pages hold them all."""
     loaded, (source, sink) = ctypes.string_at(ctypes.addressof(ctypes.c_char.from_buffer(view)), count), os.pipe()
-    sent = os.read(source, count) if os.sendfile(sink, file, 0, count) else b""
+    sent = os.read(source, count) if send_once(sink, file, 0, count) else b""
     os.close(source), os.close(sink)
     return {"load": loaded, "sendfile": sent}
 

@@ -8,7 +8,7 @@ use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, R
 
 use super::Mounted;
 use crate::gates::Closed;
-use crate::moves::Work;
+use crate::moves::{Change, Work};
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
 use crate::sightings::Seen;
@@ -213,7 +213,7 @@ impl Mounted {
 
     pub async fn link(&self, asker: Asker, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         self.node.link_as(&self.actor(asker, [dir]), ino, dir, name).await
     }
 
@@ -221,7 +221,7 @@ impl Mounted {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         let seen = self.seen(asker, (dir, name), false);
         // If in doubt, the kernel has locked one of them. To leave that one's turn would stall it for a lease.
-        seen.others().for_each(|ino| self.resizers.lock_was_taken(ino));
+        seen.others().for_each(|ino| self.lock_was_taken(ino));
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
         let unlinking =
             self.unlinkers.remove(asker.thread, seen.others(), self.node.unlink_as(&actor, dir, name));
@@ -240,7 +240,8 @@ impl Mounted {
         {
             self.known.unname(*removed);
         }
-        self.end_change(asker, (dir, name), removed.map(|removed| vec![removed]), Vec::new()).await
+        self.end_change(asker, Change::Removal, (dir, name), removed.map(|removed| vec![removed]), Vec::new())
+            .await
     }
 
     /// The result must be kept until the answer has been sent.
@@ -254,7 +255,7 @@ impl Mounted {
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
-        source.others().chain(target.others()).for_each(|ino| self.resizers.lock_was_taken(ino));
+        source.others().chain(target.others()).for_each(|ino| self.lock_was_taken(ino));
         // We couldn't tell when an unseen caller has run.
         let is_moved = |seen: &Seen| asker.thread != 0 && !seen.directories().is_empty();
         let left = [(from, is_moved(&source)), (to, how == Rename::Exchange && is_moved(&target))];
@@ -283,15 +284,22 @@ impl Mounted {
                 how == Rename::Exchange,
             );
         }
-        self.end_change(asker, to, or_again(changed, source.is_in_doubt || target.is_in_doubt), misplaced)
-            .await
-            .map(|()| (unanswered, closed))
+        self.end_change(
+            asker,
+            Change::Rename,
+            to,
+            or_again(changed, source.is_in_doubt || target.is_in_doubt),
+            misplaced,
+        )
+        .await
+        .map(|()| (unanswered, closed))
     }
 
     /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.
     async fn end_change(
         &self,
         asker: Asker,
+        change: Change,
         (dir, name): (Ino, &[u8]),
         changed: Result<Vec<Ino>>,
         mut misplaced: Vec<Ino>,
@@ -307,7 +315,7 @@ impl Mounted {
             self.node.env().detach(Lane::Prompt, self.revoker.follow_move(directory));
         }
         for directory in changed? {
-            let _announcing = self.moves.begin(Work::Announcement);
+            let _announcing = self.moves.begin(Work::Announcement(change));
             self.node.owner_known(directory).await?;
         }
         Ok(())

@@ -20,6 +20,7 @@ use shoal_format::Ino;
 use tracing::{debug, warn};
 
 pub use self::hidden::HiddenRequests;
+pub use self::parked::park;
 pub use self::terms::{Terms, largest_read, negotiate};
 use crate::mounted::Mounted;
 use crate::pages::hidden::Hidden;
@@ -44,6 +45,10 @@ impl Requests {
         Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false, is_hidden: false }
     }
 
+    pub fn mounted(&self) -> &Arc<Mounted> {
+        &self.mounted
+    }
+
     /// Finds out which shared mappings the mount can keep, and says which it can't. It comes before any request but the first.
     pub fn offer_mappings(&self, connection: BorrowedFd) {
         let Mounted { twins, terms, .. } = &*self.mounted;
@@ -61,6 +66,11 @@ impl Requests {
         } else if let Err(error) = Pins::probe() {
             format!("`mbind`, which takes CAP_SYS_NICE ({error})")
         } else {
+            if let Err(error) = crate::pages::pinned::check_counter() {
+                warn!(
+                    "a mapped file that this node keeps storing to while another uses it will get slow, and fail syncs. The node needs tracefs and `perf_event_open` ({error})"
+                );
+            }
             return terms.keeps_stores.store(true, Ordering::Relaxed);
         };
         warn!(
@@ -100,8 +110,6 @@ impl Requests {
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
-            let waiting = (!self.is_hidden).then(|| self.mounted.revoker.seekers.note_waiting());
-            let request = request.map(move |()| drop(waiting)).boxed();
             parked::park(request, move |request| env.spawn(lane, request));
         } else if !self.is_hidden {
             self.mounted.linger.wait(&self.mounted.node);

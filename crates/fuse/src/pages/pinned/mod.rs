@@ -11,19 +11,21 @@
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 //!   Those of a read from this mount are merged before anybody can look (`own_reads`).
+//! - No watch ends unless its pages are seen to be freed (`frees`), or else the next sync fails.
 
+mod frees;
 mod lapses;
 mod line;
 mod own_reads;
 mod references;
 mod stores;
+mod stowed;
 mod suspects;
 mod tester;
 mod testing;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
@@ -36,24 +38,28 @@ use rustix::fs::{Advice, fadvise};
 use shoal_env::{Instant, Lane, Mark, Signal};
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
+use tokio::sync::Semaphore;
 use tracing::warn;
 
+use self::frees::Frees;
+pub use self::frees::check_counter;
 use self::lapses::Lapses;
 use self::own_reads::OwnReads;
 pub use self::own_reads::{Obstacle, OwnRead};
 use self::references::{References, page_size, pages_of};
+pub use self::stowed::Stowed;
 use self::suspects::Suspects;
 pub use self::tester::run as run_tester;
 #[allow(unused_imports)]
 pub use self::testing::Dropping;
-use self::testing::Testing;
+use self::testing::{MOST_TESTERS, Testing};
 pub use self::watch::Late;
 use self::watch::Watch;
 
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
 const MOST_SUSPECT_BYTES: u64 = 8 << 20;
-/// For the whole mount. Beyond it, watches end and syncs fail.
+/// For the whole mount. Beyond it, watches end.
 const MOST_WATCHED_BYTES: u64 = 256 << 20;
 /// Between looks at a file's watches. That grows with their age.
 const SHORTEST_NAP: Duration = Duration::from_millis(2);
@@ -62,6 +68,8 @@ const LONGEST_NAP: Duration = Duration::from_millis(100);
 const NO_READ_AHEAD: Duration = Duration::from_secs(30);
 /// Before Linux 6.16 a page can be reclaimed during its write-back, and reading it then waits for our answer.
 const REFERENCE_PATIENCE: Duration = Duration::from_secs(1);
+/// For taking references and looking at watches. Thousands of files can be written back at once.
+const MOST_THREADS: usize = 32;
 
 pub trait Host: Send + Sync + 'static {
     /// Under the file's lock, rewrites each page by [`Late::merge_into`], or has [`Pins::store`] put them in the twin. It must not wait for
@@ -80,14 +88,30 @@ pub struct Pins {
     /// Wakes those tasks.
     news: Signal,
     testing: Testing,
+    threads: Semaphore,
+    /// For the tests that nobody is waiting for.
+    spare_testers: Semaphore,
+    frees: Frees,
     lapses: Lapses,
     own_reads: OwnReads,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
-        let (files, news, testing, lapses, own_reads) = Default::default();
-        let pins = Arc::new(Self { node, host: Box::new(host), files, news, testing, lapses, own_reads });
+        let (threads, spare_testers) = (Semaphore::new(MOST_THREADS), Semaphore::new(MOST_TESTERS));
+        let (files, news, testing, frees, lapses, own_reads) = Default::default();
+        let pins = Arc::new(Self {
+            node,
+            threads,
+            spare_testers,
+            host: Box::new(host),
+            files,
+            news,
+            testing,
+            frees,
+            lapses,
+            own_reads,
+        });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {
             while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
@@ -117,7 +141,12 @@ impl Pins {
         self.host.lose(ino, Error::ReadUnfinished);
     }
 
-    fn enter<T>(self: &Arc<Self>, ino: Ino, twin: &Arc<File>, change: impl FnOnce(&mut Suspects) -> T) -> T {
+    fn enter<T>(
+        self: &Arc<Self>,
+        ino: Ino,
+        twin: &Arc<Stowed>,
+        change: impl FnOnce(&mut Suspects) -> T,
+    ) -> T {
         let mut files = self.files.lock();
         let suspects = files.entry(ino).or_insert_with(|| {
             self.node.env().detach(Lane::Prompt, self.clone().tend(ino));
@@ -131,7 +160,7 @@ impl Pins {
     /// be answered until this resolves.
     pub fn written(
         self: &Arc<Self>,
-        (ino, twin): (Ino, &Arc<File>),
+        (ino, twin): (Ino, &Arc<Stowed>),
         offset: u64,
         data: &[u8],
         is_write_back: bool,
@@ -144,7 +173,7 @@ impl Pins {
         let (pins, twin) = (self.clone(), twin.clone());
         async move {
             if !wanted.is_empty() {
-                let env = pins.node.env().clone();
+                let (env, _thread, pins) = (pins.node.env(), pins.threads.acquire().await, pins.clone());
                 let hold = move || {
                     let taken = pins.take_references(ino, &twin, &wanted);
                     pins.try_with(ino, |it| it.hold_written(&wanted, taken));
@@ -154,8 +183,8 @@ impl Pins {
         }
     }
 
-    fn take_references(&self, ino: Ino, twin: &File, pages: &[u64]) -> References {
-        let taken = self.testing.as_own_thread(|| References::take(twin, pages.iter().copied()));
+    fn take_references(&self, ino: Ino, twin: &Stowed, pages: &[u64]) -> References {
+        let taken = self.testing.as_own_thread(|| References::take(&*twin.get()?, pages.iter().copied()));
         taken.inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
     }
 
@@ -178,7 +207,7 @@ impl Pins {
     ///
     /// Reading ahead can ask for a single page, which looks like a fault. But then its thread goes on to the page that it needs.
     /// So the page that it last got is evicted, if that is watched. The kernel spares one that is mapped.
-    pub async fn undo_read_ahead(&self, (ino, twin): (Ino, Arc<File>), bytes: Range<u64>, thread: u32) {
+    pub async fn undo_read_ahead(&self, (ino, twin): (Ino, Arc<Stowed>), bytes: Range<u64>, thread: u32) {
         let pages = pages_of(bytes);
         let is_watched = self.is_newly_watched(ino, &pages);
         let swap = |it: &mut Suspects| match is_watched {
@@ -186,8 +215,8 @@ impl Pins {
             false => it.last_reread.remove(&thread),
         };
         if let Some(page) = self.with(ino, swap).flatten().filter(|page| *page < pages.start) {
-            let evict =
-                move || fadvise(twin, page * page_size(), NonZero::new(page_size()), Advice::DontNeed);
+            let (offset, len) = (page * page_size(), NonZero::new(page_size()));
+            let evict = move || twin.get().map(|twin| fadvise(twin, offset, len, Advice::DontNeed));
             let _ = self.node.env().blocking(evict).await;
         }
     }
@@ -223,6 +252,7 @@ impl Pins {
             return Vec::new();
         }
         let look = move || watches.iter().map(|watch| watch.look(&pages)).collect::<io::Result<Vec<_>>>();
+        let _thread = self.threads.acquire().await;
         let found = self.node.env().blocking(look).await;
         found.inspect_err(|error| self.lose(ino, error)).unwrap_or_default().concat()
     }
@@ -254,12 +284,14 @@ impl Pins {
             let began = self.now();
             self.settle(ino, 0..u64::MAX).await;
             let spent = self.now() - began;
-            self.trim_watches(ino, began);
+            self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {
                 let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
                 it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
             };
-            if self.with(ino, is_due) == Some(true) && self.testing.has_room() {
+            if self.with(ino, is_due) == Some(true)
+                && let Ok(_tester) = self.spare_testers.try_acquire()
+            {
                 let pins = self.clone();
                 env.blocking(move || pins.test_unless_busy(ino)).await;
             }
@@ -276,19 +308,38 @@ impl Pins {
         }
     }
 
-    fn trim_watches(&self, ino: Ino, merged: Instant) {
-        let (mut files, mut is_lost) = (self.files.lock(), false);
-        files.entry(ino).and_modify(|it| it.expire(merged));
-        // The file that has the most gives way.
-        while files[&ino].weight() > 0
-            && files.values().map(Suspects::weight).sum::<usize>() as u64 * page_size() > MOST_WATCHED_BYTES
-            && files.values().all(|other| other.weight() <= files[&ino].weight())
-        {
-            files.entry(ino).and_modify(|it| is_lost |= it.shed(merged));
+    async fn trim_watches(self: &Arc<Self>, ino: Ino, now: Instant) {
+        let (expired, pins) = (self.with(ino, |it| it.expired(now)).unwrap_or_default(), self.clone());
+        if !expired.is_empty() && self.node.env().blocking(move || pins.frees.can_count()).await {
+            self.end_watches(ino, expired, "a page is still held long after it was dropped").await;
         }
-        drop(files);
-        if is_lost {
-            self.lose(ino, "too many pages are being watched");
+        let surplus = self.surplus(ino, now);
+        if !surplus.is_empty() {
+            self.end_watches(ino, surplus, "too many pages are being watched").await;
         }
+    }
+
+    /// The file that has the most gives way.
+    fn surplus(&self, ino: Ino, now: Instant) -> Vec<Arc<Watch>> {
+        let files = self.files.lock();
+        let (ours, weights) = (files[&ino].weight(), || files.values().map(Suspects::weight));
+        if ours == 0 || weights().any(|other| other > ours) {
+            return Vec::new();
+        }
+        let excess = weights().sum::<usize>().saturating_sub((MOST_WATCHED_BYTES / page_size()) as usize);
+        files[&ino].to_shed(excess, now)
+    }
+
+    async fn end_watches(self: &Arc<Self>, ino: Ino, watches: Vec<Arc<Watch>>, why: &'static str) {
+        let (pins, ending) = (self.clone(), watches.clone());
+        let end = move || {
+            pins.clone().frees.with_counter(move |counter| {
+                ending.iter().for_each(|watch| watch.end(counter, || pins.lose(ino, why)));
+            })
+        };
+        self.node.env().blocking(end).await;
+        self.settle(ino, 0..u64::MAX).await;
+        self.with(ino, |it| it.remove(&watches));
+        self.node.env().mark(Mark::WatchesEnded);
     }
 }
