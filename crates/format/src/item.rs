@@ -36,6 +36,20 @@ pub struct Stamp {
     pub changes: u64,
 }
 
+/// All of a directory's stamps together.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Stamps {
+    pub changed: Option<Timestamp>,
+    pub subdirs: i32,
+}
+
+impl Stamps {
+    pub fn of(all: &[Stamp]) -> Self {
+        let subdirs = all.iter().map(|stamp| stamp.subdirs).fold(0, i32::wrapping_add);
+        Self { changed: Stamp::time_of_all(all), subdirs }
+    }
+}
+
 impl Stamp {
     /// After one more change.
     pub fn next(self, now: Timestamp, subdirs: i32) -> Self {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::file_lock::{FileLock, LockCall};
+use crate::item::{Stamp, Stamps};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -205,6 +206,17 @@ pub enum ToServer {
     After(CommitNo),
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
+    /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    Tally {
+        id: u64,
+        dir: Ino,
+    },
+    /// The node's own stamp, or `None` if that is as committed. If it `is_final`, it stays so until the next grant of that lock.
+    Stamp {
+        ticket: Ticket,
+        stamp: Option<Stamp>,
+        is_final: bool,
+    },
     /// To a lock server that has been silent. Answered by [`ToNode::Pong`].
     Ping,
     /// To the leader: the node has lost the lock server at this place in the map.
@@ -283,6 +295,8 @@ pub enum ToNode {
     SearchAt(String),
     /// Other servers grant the locks from now on. The node is to connect again.
     LocksMoved,
+    /// Answered by [`ToServer::Stamp`].
+    StampWanted(Ticket),
     Pong,
 }
 
@@ -392,7 +406,7 @@ impl ToNode {
                 }),
                 _ => true,
             },
-            ToNode::LocksMoved | ToNode::Pong => true,
+            ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -568,6 +582,7 @@ pub enum Reply {
     /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
+    Stamps(Stamps),
     /// Try again later.
     Busy,
     Done,

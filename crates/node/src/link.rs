@@ -133,6 +133,10 @@ impl Link {
         self.request(|id| ToServer::Acquire { id, needs }, Some(op), now)
     }
 
+    pub fn ask_for_stamps(&mut self, dir: Ino, now: Instant) -> Answer {
+        self.request(|id| ToServer::Tally { id, dir }, None, now)
+    }
+
     pub fn unanswered_count(&self) -> usize {
         self.pending.len()
     }
@@ -218,6 +222,7 @@ impl State {
             ToNode::Grant(grant) => self.receive_grant(place, grant),
             ToNode::Recall(recall) => self.recall(recall),
             ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
+            ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),

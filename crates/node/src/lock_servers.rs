@@ -87,6 +87,7 @@ impl LockServers {
             ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
             ToServer::Look { keys, .. } => keys.start.ino,
             ToServer::Walk { walk, .. } => walk.from,
+            ToServer::Tally { dir, .. } => *dir,
             ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
             _ => return None,
         };

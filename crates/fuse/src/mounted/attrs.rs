@@ -14,15 +14,13 @@ use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
 use crate::pages::EVERYTHING;
-use crate::passers;
 use crate::rings::{Rings, is_ticket};
 use crate::seekers::Seek;
 use crate::sweep::Inode;
 
 impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
-    /// wants the times or only the permissions. A busy directory's times cost each of its writers a commit, so they are
-    /// left out if the caller is seen not to want them.
+    /// wants the times or only the permissions. So a busy directory's times are asked of its writers, except for our own threads.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
         self.sightings.note_attributes(asker, ino, self.node.env().now());
         if is_ticket(ino) {
@@ -32,15 +30,15 @@ impl Mounted {
         self.node.note_caller(ino, asker.thread);
         self.before_passing(asker, ino).await?;
         let mut found = self.node.glance(ino).await;
-        if found.as_ref().is_ok_and(Attr::is_partial) && !self.only_passes(asker.thread).await {
-            found = Box::pin(self.node.stat(ino)).await;
+        if found.as_ref().is_ok_and(Attr::is_partial)
+            && !outside::is_calling(asker.thread)
+            && !(std::env::var_os("SHOAL_PASSERS").is_some()
+                && Box::pin(crate::passers::checks_permission(self.node.env(), asker.thread)).await)
+        {
+            found = Box::pin(self.node.stat_busy(ino)).await;
         }
         self.resizers.outwait(self.node.env(), ino, asker.thread).await;
         self.or_remains(found, ino, &SetAttr::default(), Ok)
-    }
-
-    async fn only_passes(&self, thread: u32) -> bool {
-        outside::is_calling(thread) || Box::pin(passers::checks_permission(self.node.env(), thread)).await
     }
 
     /// The same, for `lseek`, which goes by the kernel's size and not by our answer. The kernel disregards that if anything

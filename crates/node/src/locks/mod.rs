@@ -15,6 +15,7 @@ mod promises;
 mod recall;
 mod retold;
 mod sizes;
+mod stamps;
 mod tails;
 mod untold;
 mod wishes;
@@ -63,6 +64,8 @@ pub struct Lock {
     is_lasting: bool,
     /// It came with a path that we hadn't followed lately, and is unlikely to be wanted again (`passing`).
     is_passing: bool,
+    /// It is joint, and the server takes our stamp to stay as it is (`stamps`).
+    is_stamp_final: bool,
     /// No other node has ever held it.
     pub is_fresh: bool,
     /// The key that it was taken for, or last written under. A split leaves us this side.
@@ -137,7 +140,10 @@ impl Locks {
         let (mut from, mut weakest) = (keys.start.clone(), Mode::Exclusive);
         loop {
             let (_, lock) = self.held.range_mut(..=&from).next_back()?;
-            if from >= lock.end || !intent.is_met_by(lock.mode) {
+            if from >= lock.end
+                || !intent.is_met_by(lock.mode)
+                || lock.is_stamp_final && intent == Intent::Stamp
+            {
                 return None;
             }
             lock.used = now;
@@ -314,6 +320,7 @@ impl State {
                 used: now,
                 is_lasting,
                 is_passing,
+                is_stamp_final: false,
                 is_fresh,
                 anchor,
             };

@@ -89,6 +89,7 @@ impl State {
 
     fn depart(&mut self, holders: &[Holder]) {
         holders.iter().for_each(|holder| _ = self.connections.remove(holder));
+        self.tallies.retain(|_| holders.is_empty());
         self.file_locks.depart(holders);
         self.table.depart(holders);
     }
@@ -209,6 +210,7 @@ impl Locks {
                     state.file_locks.hang_up(*holder);
                 }
             }
+            state.tallies.retain(|_| false);
             state.table.begin_recovery();
             state.name_filters.distrust(self.env.now());
         });

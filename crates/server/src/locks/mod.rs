@@ -15,6 +15,7 @@ mod looks;
 mod name_filter;
 mod requests;
 mod table;
+mod tallies;
 mod walks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,7 @@ use self::name_filter::NameFilters;
 pub use self::requests::{Request, broken, serve_connection};
 use self::table::{Action, Table};
 pub use self::table::{Holder, Waiting};
+use self::tallies::Tallies;
 use crate::view;
 
 /// Where the leader's own tasks run if they use the locks. The first thread is the heartbeat's.
@@ -78,6 +80,7 @@ struct State {
     table: Table,
     file_locks: FileLocks,
     name_filters: NameFilters,
+    tallies: Tallies,
     connections: BTreeMap<Holder, Connection>,
     wakeups: Wakeups,
 }
@@ -138,6 +141,7 @@ impl Locks {
             table,
             file_locks: FileLocks::new(recovering),
             name_filters: NameFilters::new(settings),
+            tallies: Tallies::default(),
             connections: BTreeMap::new(),
             wakeups: Wakeups::new(),
         });
@@ -246,15 +250,16 @@ impl Locks {
             state.table.stamped(&stamped, now);
             state.table.work_round(silent, now);
             state.table.tick(now);
+            state.tallies.retain(|dir| state.table.is_busy(dir));
             let away = &self.published.read().state.away;
             state.table.retain_away(|who| away.contains_key(who));
         });
     }
 
     pub fn awaited(&self) -> Awaited {
-        let State { table, file_locks, .. } = &*self.state.lock();
+        let State { table, file_locks, tallies, .. } = &*self.state.lock();
         Awaited {
-            holders: &table.awaited() | &file_locks.awaited(table.silent()),
+            holders: &(&table.awaited() | &tallies.awaited()) | &file_locks.awaited(table.silent()),
             undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
         }
     }
@@ -345,6 +350,7 @@ impl Locks {
         fresh: Option<Range<Ino>>,
     ) {
         self.env.mark(Mark::LockGranted);
+        ranges.iter().for_each(|(keys, mode)| state.tallies.note_grant(to, keys, *mode));
         let (items, volume) = (self.published.read().items(), self.volume.clone());
         let bare = |(range, mode)| {
             let is_vacant =

@@ -78,6 +78,8 @@ pub enum Request {
     /// Once the keys are granted, if they had to be.
     Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
     Walk(Walk),
+    /// Once the directory's writers have answered.
+    Tally(Ino, oneshot::Receiver<u64>),
 }
 
 impl Locks {
@@ -119,6 +121,12 @@ impl Locks {
                 self.acquire(holder, id, vec![need], Some(granted))?;
                 return Ok(Some((id, Request::Look(keys, Some(mode)))));
             }
+            ToServer::Tally { id, dir } => {
+                return Ok(Some((id, Request::Tally(dir, self.ask_writers(holder, dir)?))));
+            }
+            ToServer::Stamp { ticket, stamp, is_final } => {
+                self.take_stamp(holder, ticket, stamp, is_final)?
+            }
             _ => return Err(broken("a message for another kind of server")),
         }
         Ok(None)
@@ -139,6 +147,9 @@ impl Locks {
                 Reply::Refused(Refusal(format!("there is no inode {ino}")))
             }
             Request::Walk(walk) => Reply::Walked(Box::pin(self.walk(holder, id, walk)).await?),
+            Request::Tally(dir, answered) => {
+                Box::pin(self.add_stamps(dir, answered)).await.map_or(Reply::Busy, Reply::Stamps)
+            }
             Request::Look(keys, granted) => {
                 let mode = match granted {
                     Some(granted) => granted.await.map_err(broken)?,

@@ -154,3 +154,37 @@ fn a_node_that_fills_its_own_directory_keeps_its_names_when_others_delete_there(
         assert!(requests < 80 / 10, "{requests}");
     });
 }
+
+#[test]
+fn a_busy_directorys_times_are_added_up_with_no_recall_and_miss_no_change() {
+    for item_cache_bytes in [MIB, 0] {
+        let settings = Settings { item_cache_bytes, ..small().settings };
+        play(0..3, Shape { settings, ..small() }, async |cluster, nodes: [Client; 6]| {
+            let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+            take_turns(cluster, &nodes, dir, 0).await;
+            let made = std::cell::Cell::new(2 + nodes.len() as u32);
+            let work = async |(me, client): (usize, &Client), round| {
+                for n in 0..20 {
+                    let before = client.node.stat_busy(dir).await.unwrap();
+                    client.create(dir, &format!("{me}-{round}-{n}"), FileType::Directory).await.unwrap();
+                    made.set(made.get() + 1);
+                    let least = made.get();
+                    let after = nodes[(me + n) % nodes.len()].node.stat_busy(dir).await.unwrap();
+                    assert!(
+                        after.mtime > before.mtime && after.nlink >= least,
+                        "{before:?} {after:?} {least}"
+                    );
+                }
+            };
+            for round in 0..2 {
+                if round == 1 {
+                    cluster.leader().await.strike(Blow::Kill);
+                }
+                join_all(nodes.iter().enumerate().map(|node| work(node, round))).await;
+                let added_up = nodes[0].node.stat_busy(dir).await.unwrap();
+                assert!(nodes[0].node.glance(dir).await.unwrap().is_partial(), "the writers were recalled");
+                assert_eq!(added_up, nodes[1].node.stat(dir).await.unwrap());
+            }
+        });
+    }
+}

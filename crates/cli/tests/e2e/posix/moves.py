@@ -145,7 +145,9 @@ def a_name_comes_back_however_late_an_unseen_caller_drops_it():
         held = os.open(f"{mount}/old", os.O_PATH)
         starved = Starved(node, lambda: os.path.exists(f"{mount}/old"))
         starved.go_on_to(b"fuse_dentry_revalidate")
-        os.rename(f"{B}/old", f"{B}/new"), starved.answer(), eventually(is_named), time.sleep(4)
+        os.rename(f"{B}/old", f"{B}/new"), starved.answer(), eventually(is_named)
+        # The mount can't tell the starved caller's later requests from this one.
+        same(os.path.exists(f"{mount}/old"), False), time.sleep(4)
         same(starved.result(), False)
         eventually(is_named)
         os.close(held)

@@ -33,6 +33,18 @@ impl Table {
         self.busy.keys().copied()
     }
 
+    pub fn is_busy(&self, dir: Ino) -> bool {
+        self.busy.contains_key(&dir)
+    }
+
+    pub fn has_jointly(&self, holder: Holder, dir: Ino) -> bool {
+        self.holds.has(holder, &Key::inode(dir).only(), Mode::Joint)
+    }
+
+    pub fn joint_holders(&self, dir: Ino) -> BTreeSet<Holder> {
+        self.holds.holders(&range::body(dir), Mode::Joint)
+    }
+
     /// For a request that has just arrived.
     pub(super) fn note_crowd(&mut self, request: &Request) {
         let (dir, stamps, passes) = (request.ino(), request.has(Intent::Stamp), request.has(Intent::Pass));
@@ -111,7 +123,7 @@ impl Table {
             self.busy.remove(&dir);
             let body = range::body(dir);
             let recall = Recall { range: body.clone(), wish: body.clone(), keep_shared: false };
-            let joint = self.holds.holders(&body, Mode::Joint).into_iter();
+            let joint = self.joint_holders(dir).into_iter();
             self.actions.extend(joint.map(|from| Action::Recall { from, recall: recall.clone() }));
             self.chores.push(Chore::Tell(body, Event::ModesChanged));
         }
