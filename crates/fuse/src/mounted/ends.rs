@@ -169,8 +169,14 @@ impl Mounted {
 
     /// Comes first in a request whose caller holds the inode's lock. The result must be kept while it may wait.
     pub(super) fn under_lock(&self, ino: Ino) -> Option<UnderLock<'_>> {
-        self.resizers.lock_was_taken(ino);
+        self.lock_was_taken(ino);
         self.revoker.former_ends.under_lock(ino)
+    }
+
+    /// The inode's earlier holders have left the kernel, so the file's lock needn't stay for them.
+    pub(super) fn lock_was_taken(&self, ino: Ino) {
+        self.resizers.lock_was_taken(ino);
+        self.revoker.seekers.lock_was_taken(ino);
     }
 
     /// True from a sixteenth of a lease before it closes.
@@ -179,7 +185,7 @@ impl Mounted {
         self.node.env().now() + length * 5 / 16 > end || self.warden.lapses().is_none()
     }
 
-    fn target(&self, asker: Asker, ino: Ino) -> Target {
+    pub(super) fn target(&self, asker: Asker, ino: Ino) -> Target {
         Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread }
     }
 
@@ -363,7 +369,9 @@ impl Mounted {
                 if place == Place::End && offset == ENDLESS {
                     return Err(Box::pin(self.refuse_endless_append(asker, ino)).await?);
                 }
-                match write(place).await? {
+                // The kernel has held the caller's limit against a size that may be too small.
+                let limit = (place == Place::End).then(|| callers::size_limit(asker.thread)).flatten();
+                match write(limit.map_or(place, Place::EndWithin)).await? {
                     // With no other node about, the kernel had the true size. So this is no append.
                     None if !appends && offset < ENDLESS && !node.has_shared(ino) => {
                         write(Place::At(offset)).await?

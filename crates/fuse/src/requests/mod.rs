@@ -61,6 +61,11 @@ impl Requests {
         } else if let Err(error) = Pins::probe() {
             format!("`mbind`, which takes CAP_SYS_NICE ({error})")
         } else {
+            if let Err(error) = crate::pages::pinned::check_counter() {
+                warn!(
+                    "a mapped file that this node keeps storing to while another uses it will get slow, and fail syncs. The node needs tracefs and `perf_event_open` ({error})"
+                );
+            }
             return terms.keeps_stores.store(true, Ordering::Relaxed);
         };
         warn!(
@@ -100,8 +105,6 @@ impl Requests {
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
-            let waiting = (!self.is_hidden).then(|| self.mounted.revoker.seekers.note_waiting());
-            let request = request.map(move |()| drop(waiting)).boxed();
             parked::park(request, move |request| env.spawn(lane, request));
         } else if !self.is_hidden {
             self.mounted.linger.wait(&self.mounted.node);
