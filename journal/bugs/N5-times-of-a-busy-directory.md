@@ -29,7 +29,7 @@ Files a second, by four nodes in one directory, all on two cores of a crowded ma
 | By the call first, as chosen | 7,600 to 7,900 | 4,400 to 5,700 | 190 to 210 |
 
 A writer that calls `stat` on the directory itself before each file, as `os.makedirs(exist_ok=True)` does, has every other writer commit each time. So does any path through the directory on a mount that can't see its callers.
-Asking the writers for their stamps without a commit would cut that to a round trip, and is untried. A `stat` of a busy directory also waits for a silent writer's lease, where it used to answer at once.
+Asking the writers for their stamps without a commit would cut that to a round trip, and [was built later](../decisions/adding-up-stamps.md). A `stat` of a busy directory also waits for a silent writer's lease, where it used to answer at once.
 
 ## Tests
 

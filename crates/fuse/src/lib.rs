@@ -49,7 +49,6 @@ mod own_lookup;
 mod owners;
 mod page_readers;
 mod pages;
-mod passers;
 mod peeker;
 mod port;
 mod probe;

@@ -31,11 +31,7 @@ impl Mounted {
         self.node.note_caller(ino, asker.thread);
         self.before_passing(asker, ino).await?;
         let mut found = self.node.glance(ino).await;
-        if found.as_ref().is_ok_and(Attr::is_partial)
-            && !outside::is_calling(asker.thread)
-            && !(std::env::var_os("SHOAL_PASSERS").is_some()
-                && Box::pin(crate::passers::checks_permission(self.node.env(), asker.thread)).await)
-        {
+        if found.as_ref().is_ok_and(Attr::is_partial) && !outside::is_calling(asker.thread) {
             found = Box::pin(self.node.stat_busy(ino)).await;
         }
         self.resizers.outwait(self.node.env(), ino, asker.thread).await;
