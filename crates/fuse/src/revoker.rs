@@ -29,7 +29,6 @@ use crate::open_files::OpenFiles;
 use crate::page_readers::PageReaders;
 use crate::pages::Twins;
 use crate::reach::Target;
-use crate::requests::Requests;
 use crate::seekers::Seekers;
 use crate::setters::Setters;
 use crate::side_door::SideDoor;
@@ -83,7 +82,7 @@ impl Revoker {
         })
     }
 
-    pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {
+    pub fn start(&self, session: &Session<impl fuser::Filesystem>) -> io::Result<()> {
         let connection = Arc::new(session.as_fd().try_clone_to_owned()?.into());
         let mounted = self.mounted.get().cloned().unwrap_or_default();
         self.entrance.side_door.get_or_init(|| SideDoor::new(&connection, mounted));
@@ -310,6 +309,11 @@ impl OuterCache for Revoker {
             }
         };
         raising.boxed()
+    }
+
+    fn write_back_all(&self) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(async |mounted| mounted.collect_all().await)).map(drop).boxed()
     }
 
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
