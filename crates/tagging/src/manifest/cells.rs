@@ -29,7 +29,7 @@ pattern!(WITH_COMMA, r"^[+-]?(\d+|[1-9]\d{0,2}(\.\d{3})+)(,\d+([eE][+-]?\d+)?)?$
 pattern!(WITH_POINT, r"^[+-]?(\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d+([eE][+-]?\d+)?)?$");
 pattern!(
     LOCAL_DATE,
-    r"^(\d\d?/\d\d?/(\d\d){1,2}|\d\d?[.-]\d\d?[.-](19|20)\d\d|\d{4}/\d\d?/\d\d?)( \d\d?:\d\d.*)?$"
+    r"^(\d\d?/\d\d?/(\d\d){1,2}|\d\d?[.-]\d\d?[.-](19|20)\d\d|\d{4}/\d\d?/\d\d?|\d\d?[ -](Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*[ -](\d\d){1,2})( \d\d?:\d\d.*)?$"
 );
 
 pub struct Values {
@@ -50,11 +50,12 @@ impl Values {
             return Ok(cell.into());
         }
         let text = super::text(cell)?.trim();
-        let converted = if text.starts_with(|first: char| first.is_ascii_digit() || "+-".contains(first)) {
-            self.convert(text)?
-        } else {
-            None
-        };
+        let converted =
+            if text.starts_with(|first: char| first.is_ascii_digit() || "+-\u{2212}".contains(first)) {
+                self.convert(text)?
+            } else {
+                None
+            };
         let converted = converted.or_else(|| text.contains("\r\n").then(|| text.replace("\r\n", "\n")));
         Ok(converted.map_or(text.as_bytes().into(), |text| text.into_bytes().into()))
     }
@@ -63,6 +64,12 @@ impl Values {
         // Most numbers can be read in only one way, and need no pattern.
         if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
             return Ok(None);
+        }
+        // Some locales have a minus sign of their own, and group thousands by a no-break space.
+        if !text.is_ascii() {
+            let plain = text.replace('\u{2212}', "-").replace(['\u{a0}', '\u{202f}'], "");
+            let is_number = WITH_COMMA.is_match(&plain) || WITH_POINT.is_match(&plain);
+            return Ok(if is_number { self.convert(&plain)?.or(Some(plain)) } else { None });
         }
         if LOCAL_DATE.is_match(text) {
             return Err(format!(
