@@ -54,7 +54,7 @@ impl Library {
         Self { life: Unforked::new(Mutex::new(Life::Open(Arc::new(joined)))) }
     }
 
-    fn joined(&self) -> PyResult<Arc<Joined>> {
+    pub fn joined(&self) -> PyResult<Arc<Joined>> {
         match &*self.life.get()?.lock().unwrap() {
             Life::Open(joined) => Ok(joined.clone()),
             _ => Err(value_error("the volume is closed")),
