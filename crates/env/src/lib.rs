@@ -11,6 +11,7 @@ mod keys;
 mod lobby;
 mod marks;
 mod names;
+mod ration;
 mod real;
 mod signal;
 mod socket;
@@ -86,8 +87,8 @@ pub enum Lane {
     Search(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
-    /// A mount's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
-    /// First hits have a thread apart from long searches.
+    /// A node's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
+    /// First hits have a thread apart from long searches, with real-time priority for a tenth of its time.
     Query { is_long: bool },
 }
 

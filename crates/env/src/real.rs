@@ -63,7 +63,7 @@ pub struct RealHost {
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
-    /// Started when they are first needed, since most nodes never search.
+    /// Started when they are first needed, but for a node's first hits.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
     names: Names,
@@ -122,7 +122,7 @@ impl RealHost {
         };
         let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
-        Ok(Env::new(
+        let env = Env::new(
             Arc::new(Self {
                 prompt,
                 first_transfer,
@@ -132,7 +132,12 @@ impl RealHost {
                 names: Names::default(),
             }),
             Arc::default(),
-        ))
+        );
+        if transfer == 0 && priorities[0] > 0 {
+            // A new thread has no priority until it has run.
+            env.detach(Lane::Query { is_long: false }, async {});
+        }
+        Ok(env)
     }
 
     /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
@@ -159,6 +164,17 @@ impl RealHost {
                 libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
             }
         }
+    }
+
+    /// Makes this an ordinary thread again.
+    pub(crate) fn put_back() {
+        let parameter = libc::sched_param { sched_priority: 0 };
+        // SAFETY: the parameter is valid for reading, and 0 is this thread.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, &parameter) };
+    }
+
+    pub(crate) fn thread_time() -> Duration {
+        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     fn here(&self) -> &Handle {
@@ -189,7 +205,7 @@ impl Host for RealHost {
     }
 
     fn thread_time(&self) -> Duration {
-        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
+        Self::thread_time()
     }
 
     fn random(&self) -> u64 {
@@ -214,8 +230,10 @@ impl Host for RealHost {
             Lane::Bulk => self.bulk.1.spawn(task),
             Lane::Query { is_long } => {
                 let start = || Background::new(&mut Builder::new_multi_thread(), "query", 1, 0, 0).ok();
-                let thread = self.queries[usize::from(is_long)].get_or_init(start);
-                thread.as_ref().unwrap_or(&self.bulk).1.spawn(task)
+                match self.queries[usize::from(is_long)].get_or_init(start) {
+                    Some(thread) if !is_long => thread.1.spawn(crate::ration::rationed(task)),
+                    thread => thread.as_ref().unwrap_or(&self.bulk).1.spawn(task),
+                }
             }
         };
     }

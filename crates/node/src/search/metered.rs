@@ -32,12 +32,28 @@ impl std::ops::Deref for Metered {
 
 impl Metered {
     pub fn new(core: &Arc<Core>) -> Self {
+        let mut metered = Self::unbegun(core);
+        metered.begin();
+        metered
+    }
+
+    /// It doesn't wait for the node's mutex.
+    pub fn unbegun(core: &Arc<Core>) -> Self {
         let meter = Arc::default();
-        let own = core.with(|state| {
-            state.drain_rings();
-            Own::as_of(state)
-        });
-        Self { core: core.clone(), volume: core.volume.metered(&meter), meter, own }
+        Self { core: core.clone(), volume: core.volume.metered(&meter), meter, own: Own::ALL }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.own != Own::ALL
+    }
+
+    pub fn begin(&mut self) {
+        if !self.has_begun() {
+            self.own = self.core.with(|state| {
+                state.drain_rings();
+                Own::as_of(state)
+            });
+        }
     }
 
     /// Whether its reads go by the connections that are kept for the first hits of searches.

@@ -124,7 +124,7 @@ impl Node {
 
     /// A pass through the matches beyond `after`, for [`Once`]. After a rename it may give two files one path.
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
-        Search::new(Metered::new(&self.core), query, after)
+        Search::new(Metered::unbegun(&self.core), query, after)
     }
 }
 
@@ -163,8 +163,25 @@ impl Search {
 
     /// The same, but gives no hits rather than go on for long without any.
     pub async fn step(&mut self) -> Result<Option<Vec<Hit>>> {
+        if self.core.has_begun() || !self.is_awaited() {
+            return self.step_here().await;
+        }
+        // On a crowded machine the caller's thread would queue for a processor after each round trip.
+        // A copy takes the step, so that a cancellation loses nothing.
+        let mut copy = Self::new(self.core.clone(), self.query.clone(), self.after);
+        (copy.began, copy.given) = (self.began, Ok(matches!(self.given, Ok(Some(_))).then(Given::default)));
+        let stepping = async move { (copy.step_here().await, copy) };
+        let found;
+        (found, *self) = self.core.env.start(shoal_env::Lane::Query { is_long: false }, stepping).await;
+        found
+    }
+
+    async fn step_here(&mut self) -> Result<Option<Vec<Hit>>> {
+        self.core.begin();
         let found = self.find().await;
-        self.core.with(|state| state.count_search(&mut self.began, &found));
+        if self.began.is_some() || found.is_err() {
+            self.core.with(|state| state.count_search(&mut self.began, &found));
+        }
         found
     }
 

@@ -18,7 +18,7 @@ use crate::state::State;
 const MAX_TAGS: usize = Matching::MAX_OVERRIDES;
 const MAX_INODES: usize = 4 << 10;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Own {
     /// The count of commits that will hold them all.
     through: u64,
@@ -56,6 +56,9 @@ pub enum Overlay {
 }
 
 impl Own {
+    /// For a search that has yet to begin.
+    pub const ALL: Self = Self { through: u64::MAX };
+
     pub fn as_of(state: &State) -> Self {
         Self { through: state.commits.counts().0 + u64::from(!state.items.open.is_empty()) }
     }
