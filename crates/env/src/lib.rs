@@ -7,6 +7,7 @@
 //! its futures can be polled on any thread, which lets the mount answer a request where it read it.
 
 mod frame;
+mod inheriting;
 mod keys;
 mod lobby;
 mod marks;
@@ -35,6 +36,7 @@ use shoal_format::Timestamp;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
+pub use inheriting::InheritingMutex;
 pub use keys::Keys;
 pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};

@@ -16,6 +16,7 @@ use shoal_format::Timestamp;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::inheriting::IS_REAL_TIME;
 use crate::names::Names;
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream, socket};
 
@@ -152,7 +153,7 @@ impl RealHost {
         // SAFETY: the parameter is valid for reading, and 0 is this thread.
         if unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) } == 0
         {
-            return;
+            return IS_REAL_TIME.set(true);
         }
         // SAFETY: all zeros is a valid `sched_attr`, which is valid for reading and writing, and 0 is this thread.
         unsafe {
@@ -168,6 +169,7 @@ impl RealHost {
 
     /// Makes this an ordinary thread again.
     pub(crate) fn put_back() {
+        IS_REAL_TIME.set(false);
         let parameter = libc::sched_param { sched_priority: 0 };
         // SAFETY: the parameter is valid for reading, and 0 is this thread.
         unsafe { libc::sched_setscheduler(0, libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, &parameter) };

@@ -5,9 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shoal_disk::Volume;
-use shoal_env::{Env, Instant, Mark, Signal};
+use shoal_env::{Env, InheritingMutex, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::shard::{MainTree, TreeUpdate};
@@ -42,7 +41,7 @@ pub struct Core {
     pub damaged_data: crate::damaged_data::DamagedData,
     /// If this is a view of a snapshot, what stands in for the leader.
     pub image: Option<Image>,
-    pub state: Mutex<State>,
+    pub state: InheritingMutex<State>,
     pub signals: Arc<Signals>,
     pub ended: Arc<Signal>,
 }
@@ -152,7 +151,7 @@ impl Core {
     ) -> Arc<Self> {
         let (signals, ended) = (Arc::<Signals>::default(), Arc::<Signal>::default());
         Arc::new_cyclic(|core| Self {
-            state: Mutex::new(State {
+            state: InheritingMutex::new(State {
                 env: env.clone(),
                 settings: settings.clone(),
                 signals: signals.clone(),
