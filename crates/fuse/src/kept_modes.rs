@@ -32,6 +32,8 @@ struct File {
     /// As in [`Told`].
     is_steady: bool,
     has_one_group: bool,
+    /// Its attributes have had a timeout, so anybody may be checking them.
+    was_lent: bool,
     recent: Recent,
 }
 
@@ -82,8 +84,15 @@ impl KeptModes {
         let files = &mut *self.files.lock();
         let is_offer = first != Stage::Set;
         let stage = if is_offer { first } else { Stage::Offered };
-        let new =
-            File { mode, stage, changes: 0, is_steady: true, has_one_group: true, recent: Recent::default() };
+        let new = File {
+            mode,
+            stage,
+            changes: 0,
+            is_steady: true,
+            has_one_group: true,
+            was_lent: false,
+            recent: Recent::default(),
+        };
         let file = files.entry(attr.ino).or_insert(new);
         if file.mode != mode {
             // No check of the kernel's can span a `SETATTR`, since both hold the file's lock.
@@ -97,7 +106,7 @@ impl KeptModes {
                 && is_dir
                 && file.mode.0 & 0o2000 != 0
                 && (attr.mode & 0o2000 == 0 || attr.gid != file.mode.2);
-            file.recent.is_narrowed |= file.recent.is_checked && narrows(file.mode, mode);
+            file.recent.is_narrowed |= (file.recent.is_checked || file.was_lent) && narrows(file.mode, mode);
             file.recent.was_roots |= file.mode.1 == 0 && (attr.uid, attr.gid) != (0, file.mode.2);
             (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
         }
@@ -112,9 +121,9 @@ impl KeptModes {
     /// The same, for its access ACL or the lack of one.
     pub fn offer_access_acl(&self, ino: Ino, acl: Option<&[u8]>) {
         let digest = Told::digest(acl);
-        self.files.lock().entry(ino).and_modify(|File { recent, .. }| {
-            recent.is_narrowed |=
-                recent.acl.replace(digest).is_some_and(|old| old != digest) && recent.is_checked;
+        self.files.lock().entry(ino).and_modify(|File { recent, was_lent, .. }| {
+            recent.is_narrowed |= recent.acl.replace(digest).is_some_and(|old| old != digest)
+                && (recent.is_checked || *was_lent);
         });
     }
 
@@ -123,9 +132,13 @@ impl KeptModes {
         self.files.lock().entry(ino).and_modify(|file| file.recent.is_checked = true);
     }
 
+    pub fn note_loan(&self, ino: Ino) {
+        self.files.lock().entry(ino).and_modify(|file| file.was_lent = true);
+    }
+
     /// Whether a narrowing would now put changes in doubt.
     pub fn is_checked(&self, ino: Ino) -> bool {
-        self.files.lock().get(&ino).is_some_and(|file| file.recent.is_checked)
+        self.files.lock().get(&ino).is_some_and(|file| file.recent.is_checked || file.was_lent)
     }
 
     /// Whether the kernel may have passed user 0 without asking for its capabilities.

@@ -18,6 +18,7 @@ mod clearers;
 mod control;
 mod convert;
 mod credentials;
+mod deadline;
 mod droppers;
 mod endless;
 mod entrance;

@@ -69,6 +69,6 @@ impl Target {
     }
 }
 
-fn size(file: &OwnedFd, how: AtFlags) -> Option<u64> {
+pub fn size(file: &OwnedFd, how: AtFlags) -> Option<u64> {
     statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).ok().map(|found| found.stx_size)
 }

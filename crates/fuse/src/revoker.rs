@@ -10,6 +10,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
+use bytes::BufMut;
 use fuser::{INodeNo, Notifier, Session};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
@@ -53,7 +54,7 @@ pub struct Revoker {
     drops: [Arc<Staggered>; 2],
     looks: Arc<Staggered>,
     pub mounted: Arc<OnceLock<Weak<Mounted>>>,
-    connection: Arc<Mutex<Option<Arc<File>>>>,
+    pub connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queue: Arc<Mutex<Option<mpsc::Sender<Revocation>>>>,
     prunings: Arc<Mutex<Option<mpsc::Sender<Vec<Ino>>>>>,
@@ -213,6 +214,11 @@ impl Revoker {
 }
 
 impl OuterCache for Revoker {
+    fn invalidate(&self, ino: Ino) {
+        let connection = self.connection.lock().clone();
+        connection.inspect(|connection| _ = invalidate(connection, ino, NO_PAGES, 0));
+    }
+
     fn revoke(&self, revocation: Revocation) {
         if let Some(queue) = &*self.queue.lock() {
             let _ = queue.send(revocation);
@@ -354,6 +360,10 @@ impl OuterCache for Revoker {
 /// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.
 pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Result<()> {
     const NOTIFY_INVAL_INODE: u32 = 2;
-    let header = [&40u32.to_ne_bytes()[..], &NOTIFY_INVAL_INODE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
-    device.write_all(&[&header[..], &ino.0.to_ne_bytes(), &offset.to_ne_bytes(), &len.to_ne_bytes()].concat())
+    // This is called from a signal's handler too, and so mustn't allocate.
+    let mut notice = [0; 40];
+    let mut rest = &mut notice[..];
+    [40, NOTIFY_INVAL_INODE].into_iter().for_each(|half| rest.put_u32_ne(half));
+    [0, ino.0, offset as u64, len as u64].into_iter().for_each(|word| rest.put_u64_ne(word));
+    device.write_all(&notice)
 }

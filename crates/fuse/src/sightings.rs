@@ -4,7 +4,8 @@
 //! caller has just looked that name up, with the directory locked.
 //!
 //! Before any other lookup the kernel checks the directory's permissions, and so asks for its attributes. Two lookups with
-//! no such request between them are therefore those of one `rename`. None of this holds for callers that can't be told apart (`unseen`).
+//! no such request between them are therefore those of one `rename`. None of this holds for callers that can't be told apart (`unseen`),
+//! or while directories' attributes are lent (`mounted/lending.rs`).
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -67,6 +68,7 @@ struct Thread {
     is_renaming: bool,
     /// The files whose attributes it last asked for, the latest first, since it changed a name.
     asked_about: [Option<Ino>; 2],
+    last_asked: Instant,
     /// The name whose change it was last refused as stale, and so is about to look up again.
     refused: Option<Place>,
     /// The directories for which it has been given stand-ins.
@@ -117,6 +119,7 @@ impl Sightings {
     pub fn note_attributes(&self, asker: Asker, ino: Ino, now: Instant) {
         let tables = &mut *self.0.lock();
         let thread = tables.thread(asker, now);
+        thread.last_asked = now;
         (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
     }
 
@@ -136,6 +139,11 @@ impl Sightings {
     /// When it last looked up a name or asked for attributes.
     pub fn last_request(&self, asker: Asker) -> Instant {
         self.0.lock().threads.get(&key(asker)).map(|thread| thread.last).unwrap_or_default()
+    }
+
+    /// When it last asked for attributes.
+    pub fn last_asked(&self, asker: Asker) -> Instant {
+        self.0.lock().threads.get(&key(asker)).map(|thread| thread.last_asked).unwrap_or_default()
     }
 
     pub fn is_renaming(&self, asker: Asker) -> bool {

@@ -104,6 +104,7 @@ pub struct State {
     pub file_locks: FileLocks,
     pub programs: Programs,
     pub promises: Promises,
+    pub loans: crate::locks::Loans,
     /// Rises whenever a directory may have got a new parent (`fs/ancestors.rs`).
     pub moves: u64,
     pub notices: Notices,
@@ -170,6 +171,7 @@ impl Core {
                 file_locks: FileLocks::default(),
                 programs: Programs::default(),
                 promises: Promises::default(),
+                loans: Default::default(),
                 moves: 0,
                 notices: Notices::default(),
                 sizes: Sizes::default(),

@@ -46,6 +46,7 @@ impl Mounted {
     /// Comes before `renamer` takes these names from directories.
     pub(super) async fn close_gates(&self, renamer: u32, names: &[(Ino, &[u8])]) -> Vec<Closed> {
         let env = self.node.env();
+        self.pause_lending();
         let closed = Vec::from_iter(names.iter().map(|(dir, _)| self.gates.close(env, *dir, renamer)));
         let until = env.now() + gates::LONGEST;
         let clearing = async {

@@ -5,6 +5,7 @@ mod clearings;
 mod data;
 mod droppers;
 mod ends;
+mod lending;
 mod lock_ranges;
 mod modes;
 mod moves;
@@ -58,6 +59,7 @@ pub struct Mounted {
     pub revoker: Revoker,
     kept_sizes: Arc<KeptSizes>,
     kept_modes: KeptModes,
+    lending: Mutex<lending::Lending>,
     pub warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub twins: Arc<Twins>,
@@ -108,6 +110,7 @@ impl Mounted {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
             kept_modes: KeptModes::default(),
+            lending: Mutex::default(),
             revoker,
             warden,
             held,

@@ -205,6 +205,7 @@ impl Mounted {
 
     /// False if it is no longer there. `None` if we give up.
     async fn look_until_moved(&self, above: &[Whereabouts], step: &Whereabouts, thread: u32) -> Option<bool> {
+        self.pause_lending();
         let (env, mut clearing) = (self.node.env(), None);
         let trail = Arc::new(Trail::from_iter(above.iter().map(|dir| (dir.parent, dir.name.clone()))));
         let (mut began, mut last_sign) = (env.now(), env.now());

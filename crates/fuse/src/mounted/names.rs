@@ -45,7 +45,10 @@ impl Mounted {
             }
         }
         // A rename's own lookup can't move a directory.
-        if found.as_ref().is_err_and(|error| *error != Error::NotFound) || self.moves.has_met(asker.thread) {
+        if found.as_ref().is_err_and(|error| *error != Error::NotFound)
+            || self.moves.has_met(asker.thread)
+            || self.may_have_passed_unasked(asker)
+        {
             self.sightings.note_failure(asker);
         }
         if found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
@@ -115,6 +118,13 @@ impl Mounted {
             let _under_way = self.moves.begin(Work::Request(self.node.env().now()));
             match Box::pin(self.node.look_up_both([(old.0, &old.1), (dir, name)])).await {
                 Ok(both) if both == [Some(found.ino); 2] => {}
+                // It may be no rename. The kernel makes the call again, and then we can tell.
+                _ if self.may_have_passed_unasked(asker) => {
+                    self.pause_lending();
+                    self.withhold(found.ino);
+                    self.retries.expect(asker.thread, self.node.env().now());
+                    return Err(Error::Stale);
+                }
                 Ok([Some(_), Some(_)]) => return Ok(self.stand_in(asker, &found)),
                 // If it takes the new name to be free, it asks, or fails an exchange as the node would.
                 lacking => {
@@ -138,6 +148,7 @@ impl Mounted {
             if !outside::is_calling(asker.thread) {
                 self.moves.note(asker.thread, found.ino, self.node.env().now());
             }
+            self.pause_lending();
             self.revoker.make_way(found.ino);
             if self.known.is_beneath(dir, found.ino) {
                 self.withhold(found.ino);

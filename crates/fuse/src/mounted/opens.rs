@@ -94,6 +94,7 @@ impl Mounted {
         if reads {
             self.kept_sizes.note_reader(ino, self.warden.lapses());
             self.revoker.setters.add_reader(ino);
+            self.node.end_loan(ino);
         }
         self.shares.add(uid, reads.then_some(ino), handle.0);
         (handle, writes && self.kept_sizes.add_writer(ino) && (!appends || has(handle, MAY_HIDE)))

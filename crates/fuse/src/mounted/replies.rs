@@ -1,6 +1,6 @@
 //! Replies, and above all those with a name or attributes.
 //!
-//! The kernel is given no timeout for either. It starts one only when the caller next runs, which may be after the lock
+//! The kernel is given no timeout for either, but by `lending`. It starts one only when the caller next runs, which may be after the lock
 //! has gone, and it answers from its cache even while the node is paused.
 
 use std::io::IoSlice;
@@ -31,7 +31,7 @@ const INODE_BYTES: u64 = 128;
 
 impl Mounted {
     /// The kernel is about to be sent `attr`.
-    fn offer(&self, attr: &Attr) {
+    pub(super) fn offer(&self, attr: &Attr) {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
@@ -53,6 +53,9 @@ impl Mounted {
     }
 
     pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
+        if attr.file_type == FileType::Directory {
+            self.note_directory_found(attr.ino);
+        }
         self.known.found(dir, name, attr);
         self.offer(attr);
         reply.entry(NO_TIME, shown, GENERATION);

@@ -126,6 +126,8 @@ impl Mounted {
             Ok(backing) => backing,
             Err(error) => {
                 self.withhold(ino);
+                // The kernel won't know that the directory has changed.
+                self.node.end_loan(setter.locked);
                 return reply.error(convert::errno(&error));
             }
         };

@@ -141,7 +141,10 @@ impl Filesystem for Requests {
                 let (shown, inside) = fs.through_gate(asker, ino(file), || fs.show_attr(asker, ino(file))).await;
                 Ok((shown?, None, inside))
             }
-        }, |((attr, _clearing), _seek, _inside)| fs.attr(reply, &attr));
+        }, |((attr, _clearing), seek, _inside)| match seek {
+            Some(_) => fs.attr(reply, &attr),
+            None => fs.lend_attr(reply, asker.thread, &attr).await,
+        });
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.

@@ -173,6 +173,7 @@ impl Node {
         let creating = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
             actor.check_adding(txn, &parent)?;
+            txn.touched_by = Some((dir, actor.thread));
             let mut file = make_as(txn, actor, &parent, name, new)?;
             parent.stamp(txn, file.is_dir().into())?;
             txn.put(key, &file.entry())?;
@@ -333,6 +334,7 @@ fn remove(txn: &mut Txn, actor: &Actor, dir: Ino, name: &[u8], is_dir: bool) -> 
     let found = found.ok_or(Error::NotFound)?;
     let file = File::load(txn, found.ino, Intent::Write)?;
     actor.check_removal(txn, &parent, &file)?;
+    txn.touched_by = Some((dir, actor.thread));
     match (found.file_type == FileType::Directory, is_dir) {
         (true, false) => return Err(Error::IsDir.into()),
         (false, true) => return Err(Error::NotDir.into()),

@@ -261,6 +261,7 @@ impl Node {
         let changing = self.core.transact(effect, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
             actor.check_xattr(txn, &file, name, value.is_some())?;
+            txn.touched_by = name.starts_with(b"user.").then_some((ino, actor.thread));
             let may_drop = name == ACCESS_ACL && value.is_some() && file.mode & SET_GID != 0;
             if may_drop && (drop_set_gid || !actor.keeps_set_gid(txn, &file)?) {
                 file.mode &= !SET_GID;

@@ -60,6 +60,7 @@ impl Ring {
                 slot.take(shoal_format::snapshot::DIRECTORY.as_bytes());
             }
             ring.names.add(lease);
+            state.end_loan(dir);
             state.env.mark(Mark::NamesLeased);
             Ok(Some(Offer(wish)))
         });

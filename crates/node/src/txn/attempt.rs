@@ -2,7 +2,7 @@
 
 use shoal_format::limits::SECTOR;
 use shoal_format::snapshot::Problem;
-use shoal_format::{Extent, Ino, Timestamp};
+use shoal_format::{Extent, Ino, Kind, Timestamp};
 
 use super::op::Op;
 use super::{Effect, Miss, Step, Stop, Txn};
@@ -33,6 +33,7 @@ impl<'a> Txn<'a> {
             inodes: 0,
             passes_recall,
             reshapes: false,
+            touched_by: None,
             fills_pages: false,
             passes_queue: false,
             resized: None,
@@ -88,6 +89,10 @@ impl<'a> Txn<'a> {
         state.check_log_space(sum, greatest, effect)?;
 
         // From here on, nothing can fail.
+        for (key, _) in self.writes.iter().filter(|(key, _)| key.kind == Kind::Inode) {
+            let asker = self.touched_by.filter(|&(ino, thread)| ino == key.ino && thread != 0);
+            state.change_lent(key.ino, asker.map(|(_, thread)| thread));
+        }
         state.meters.inodes_made += self.inodes.max(0) as u64;
         state.meters.inodes_deleted += (-self.inodes).max(0) as u64;
         state.meters.tag_entries += self.tags.len() as u64;

@@ -149,6 +149,13 @@ scenarios! {
         a_starved_lookup_keeps_no_former_name_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
     }
+    loans {
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
+    }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
         a_counter_under_a_lock_is_never_stale_beside_other_stores: "--nodes 3",

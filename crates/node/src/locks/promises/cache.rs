@@ -12,6 +12,9 @@ pub trait OuterCache: Send {
     /// Something that was promised must go.
     fn revoke(&self, revocation: Revocation);
 
+    /// Drops an inode's attributes, with those that are on their way (`loans`).
+    fn invalidate(&self, _: Ino) {}
+
     /// It may forget those of these inodes that nothing uses.
     fn prune(&self, inos: Vec<Ino>);
 

@@ -1,0 +1,108 @@
+"""Attributes that the kernel keeps for a while are never stale."""
+
+import mmap
+
+from cluster import *
+from modes import spare_a_core
+
+A, B = M[:2]
+
+
+def waits():
+    return int(read("/proc/thread-self/status").partition(b"\nvoluntary_ctxt_switches:")[2].split()[0])
+
+
+def lent(fd):
+    """Returns once the kernel answers `fstat` by itself."""
+
+    def is_lent():
+        before = waits()
+        for _ in range(20):
+            os.fstat(fd)
+        return waits() == before
+
+    eventually(is_lent, 0)
+    return fd
+
+
+def directory(name):
+    os.mkdir(f"{B}/{name}")
+    return os.open(f"{A}/{name}", os.O_PATH)
+
+
+def a_lent_directory_shows_each_change_at_once():
+    ours = directory("dir")
+    changes = [
+        lambda mount: os.chmod(f"{mount}/dir", 0o700 + M.index(mount)),
+        lambda mount: os.utime(f"{mount}/dir", (7, 7)),
+        lambda mount: os.mkdir("sub", dir_fd=dirs[mount]),
+        lambda mount: os.symlink("x", "link", dir_fd=dirs[mount]),
+        lambda mount: os.unlink("link", dir_fd=dirs[mount]),
+        lambda mount: os.rmdir("sub", dir_fd=dirs[mount]),
+    ]
+    dirs = {A: ours, B: os.open(f"{B}/dir", os.O_PATH)}
+    for mount in B, A:
+        for change in changes:
+            lent(ours), change(mount)
+            same(*[(it.st_mode, it.st_nlink, it.st_mtime_ns, it.st_ctime_ns) for it in map(os.fstat, dirs.values())])
+
+
+def a_lent_directory_shows_a_change_that_its_kernel_does_not_make():
+    """Under `shoal run` a program makes files through its ring."""
+    ours = directory("dir")
+    script = f"import sys\nfor name in sys.stdin: open('{A}/dir/' + name.strip(), 'x').close(), print(flush=True)"
+    command = ["shoal", "run", "--", "python3", "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as maker:
+        for number in range(20):
+            before = [os.fstat(ours).st_mtime_ns for _ in range(20)][-1]
+            maker.stdin.write(b"%d\n" % number), maker.stdout.readline()
+            assert os.fstat(ours).st_mtime_ns != before, number
+
+
+def a_loan_runs_out_before_a_stopped_nodes_lease():
+    ours, node = directory("dir"), pid_of("node-0")
+    os.fsync(os.open(A, os.O_RDONLY)), lent(ours), pause(node), os.utime(f"{B}/dir", (7, 7))
+    same(stat_on_waking(node, f"/proc/{os.getpid()}/fd/{ours}").st_mtime, 7)
+
+
+def stat_on_waking(node, path):
+    """A `stat` that begins while the node is still stopped."""
+    asker = Child(os.stat, path)
+    eventually(lambda: not asker.is_running() or b"fuse_do_getattr" in read(f"/proc/{asker.pid}/stack"))
+    os.kill(node, signal.SIGCONT)
+    return asker.result()
+
+
+def a_starved_caller_keeps_no_attributes_of_a_file_that_was_new():
+    def call():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        os.stat(path)
+
+    def hog():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(2))
+        is_hogging[0], end = 1, time.monotonic() + 60
+        while time.monotonic() < end and is_hogging[0]:
+            pass
+
+    core, node, is_hogging = spare_a_core(), pid_of("node-0"), mmap.mmap(-1, 1)
+    os.mknod(f"{A}/file")
+    path = f"/proc/{os.getpid()}/fd/{os.open(f'{A}/file', os.O_PATH)}"
+    pause(node)
+    caller = Child(call)
+    eventually(lambda: b"fuse_do_getattr" in read(f"/proc/{caller.pid}/stack"), 0.001)
+    hogging = Child(hog)
+    eventually(lambda: is_hogging[0], 0.001), os.kill(node, signal.SIGCONT)
+    eventually(lambda: b"State:\tR" in read(f"/proc/{caller.pid}/status"))
+    os.fsync(os.open(A, os.O_RDONLY)), pause(node), os.utime(f"{B}/file", (7, 7))
+    is_hogging[0] = 0
+    hogging.result(), caller.result()
+    same(stat_on_waking(node, path).st_mtime, 7)
+
+
+def two_lookups_in_a_lent_directory_do_not_pass_for_a_rename():
+    old, new = directory("old"), directory("new")
+    write(f"{A}/old/file")
+    lent(old), lent(new)
+    found = os.open("file", os.O_PATH, dir_fd=old)
+    Child(lambda: os.rename(f"{A}/old/file", f"{A}/new/file") or lent(os.open(f"{A}/new", os.O_PATH))).result()
+    same(os.stat("file", dir_fd=new).st_ino, os.fstat(found).st_ino)
