@@ -2,7 +2,7 @@
 //!
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
-//! The kernel checks permissions, and asks for names and attributes each time that it needs them.
+//! The kernel checks permissions, and asks for names and attributes each time that it needs them, but for those that it is lent (`mounted/lending.rs`).
 //! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
 //! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
 

@@ -22,6 +22,8 @@ use crate::{convert, deadline, outside};
 
 /// A lender costs about as much as four requests, and the next lookup or `stat` of its directory undoes its work.
 const ASKS_FOR_A_LENDER: u32 = 8;
+/// After a lender that got no loan, as for a busy directory.
+const ASKS_AFTER_A_REFUSAL: u32 = 256;
 const MOST_COUNTED: usize = 4096;
 const HIGHEST_PRIORITY: i32 = 99;
 const PAUSE: Duration = Duration::from_secs(10);
@@ -32,7 +34,7 @@ static LENDERS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 pub struct Lending {
-    /// How often each directory has been asked about, since its last lookup or lender.
+    /// How much more often each directory must be asked about, before a lender is sent.
     asks: HashMap<Ino, u32, foldhash::fast::FixedState>,
     /// A directory may have been lent since the last pause began.
     has_lent: bool,
@@ -88,13 +90,13 @@ impl Mounted {
         if asks.len() >= MOST_COUNTED {
             asks.clear();
         }
-        let count = asks.entry(dir).or_default();
-        *count = (*count + 1) % ASKS_FOR_A_LENDER;
-        *count == 0
+        let left = asks.entry(dir).or_insert(ASKS_FOR_A_LENDER);
+        *left = left.checked_sub(1).unwrap_or(ASKS_AFTER_A_REFUSAL);
+        *left == 0
     }
 
-    /// The answer to a lookup takes the timeout of the attributes away.
-    pub(super) fn note_directory_found(&self, dir: Ino) {
+    /// After a loan, or the answer to a lookup, which takes the timeout of the attributes away.
+    pub(super) fn count_asks_anew(&self, dir: Ino) {
         self.lending.lock().asks.remove(&dir);
     }
 
@@ -126,6 +128,7 @@ impl Mounted {
             || self.node.whereabouts(attr.ino).await.is_ok_and(|dir| !self.known.is_astray(&dir));
         let connection = self.revoker.connection.lock().clone().filter(|_| is_in_place && !timeout.is_zero());
         let Some(connection) = connection else { return self.attr(reply, attr) };
+        self.count_asks_anew(attr.ino);
         deadline::with(began + timeout / 2, (&connection, attr.ino), |is_arranged| {
             self.attr_for(if is_arranged { timeout } else { Duration::ZERO }, reply, attr)
         });

@@ -54,7 +54,7 @@ impl Mounted {
 
     pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
         if attr.file_type == FileType::Directory {
-            self.note_directory_found(attr.ino);
+            self.count_asks_anew(attr.ino);
         }
         self.known.found(dir, name, attr);
         self.offer(attr);

@@ -1,7 +1,7 @@
 //! What the kernel has been told that it may cache: mapped pages and ACLs.
 //!
 //! The kernel answers from those even while we are paused, so a promise is made only under a lock. To give up
-//! the lock we revoke the promise (`revoking`). Names and attributes are never promised: the kernel asks each time.
+//! the lock we revoke the promise (`revoking`). Names and attributes are never promised, though some are lent for a time (`loans`).
 
 mod cache;
 mod handed;
