@@ -180,6 +180,7 @@ impl Node {
         let writing = self.change_data(ino, Effect::Adds, |txn, file| {
             let Some(offset) = place.offset(file.size, data.len())? else { return Ok(None) };
             has_earned_turn = offset == file.size && txn.has_waited_for_lock();
+            txn.touched_by = (file.mode & 0o6000 == 0).then_some((ino, crate::locks::ANY_WRITER));
             if drop_privileges {
                 file.drop_privileges();
             }

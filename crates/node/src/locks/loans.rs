@@ -25,6 +25,8 @@ use crate::{Attr, Node, Result};
 
 /// In place of a taker, for several threads, or one that can't be told from others.
 const UNKNOWN: u32 = 0;
+/// In place of a thread that asks for a write. After one, the kernel itself voids the answers that are on their way.
+pub const ANY_WRITER: u32 = u32::MAX;
 
 #[derive(Default)]
 pub struct Loans {
@@ -80,6 +82,7 @@ impl State {
     /// We are changing `ino`. `asker` is the thread whose kernel will mark its times as stale, if there is one.
     pub(crate) fn change_lent(&mut self, ino: Ino, asker: Option<u32>) {
         match asker {
+            Some(ANY_WRITER) => {}
             Some(thread) => self.note_taken(ino, thread),
             None => self.end_loan(ino),
         }

@@ -35,7 +35,7 @@ use smallvec::SmallVec;
 
 use self::counters::Counters;
 pub use self::growth::Growth;
-pub use self::loans::Loans;
+pub use self::loans::{ANY_WRITER, Loans};
 pub use self::notices::Notices;
 pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;

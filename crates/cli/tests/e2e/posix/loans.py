@@ -59,6 +59,19 @@ def a_lent_directory_shows_a_change_that_its_kernel_does_not_make():
             assert os.fstat(ours).st_mtime_ns != before, number
 
 
+def a_new_file_shows_each_change_at_once():
+    changes = [
+        lambda fd: os.write(fd, b"x"),
+        lambda fd: os.setxattr(fd, "user.note", b"1"),
+        lambda fd: os.posix_fallocate(fd, 0, 9),
+        lambda fd: os.fchmod(fd, 0o600),
+        lambda fd: write(f"{B}/{name}", b"theirs"),
+    ]
+    for name, change in enumerate(changes):
+        os.fstat(ours := os.open(f"{A}/{name}", os.O_WRONLY | os.O_CREAT)), change(ours)
+        same(*[(it.st_mode, it.st_size, it.st_mtime_ns, it.st_ctime_ns) for it in map(os.stat, [ours, f"{B}/{name}"])])
+
+
 def a_loan_runs_out_before_a_stopped_nodes_lease():
     ours, node = directory("dir"), pid_of("node-0")
     os.fsync(os.open(A, os.O_RDONLY)), lent(ours), pause(node), os.utime(f"{B}/dir", (7, 7))

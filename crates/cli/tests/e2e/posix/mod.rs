@@ -150,6 +150,7 @@ scenarios! {
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
     }
     loans {
+        a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
         a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
         a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
         a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
