@@ -13,7 +13,8 @@ from ._contents import Contents
 from ._mount import Mount
 from ._native import QueryError, Search, __version__
 from ._node import Node
+from ._table import Table
 from ._values import Tags, Value
 from ._volume import Volume
 
-__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Tags", "Value", "Volume", "__version__"]
+__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Table", "Tags", "Value", "Volume", "__version__"]

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
 
 from ._contents import Contents, load
 from ._native import Index, Search, tag_name, xattrs
+from ._table import Table, typed
 from ._values import Tags
 
 if TYPE_CHECKING:
@@ -48,12 +49,37 @@ class Volume(ABC, Generic[P]):
         A search that is refused or cut short goes on by itself where it stopped. With `timeout`, it
         raises TimeoutError if the next path takes more seconds than that.
         """
-        inode = None if under is None else self._directory(under)
-        return self._index().search(query, inode, limit, timeout, self._paths())
+        return self._index().search(query, self._under(under), limit, timeout, self._paths())
 
     def count(self, query: str | Tags, *, under: AnyPath | None = None, timeout: float | None = None) -> int:
         """How many paths `search` would give."""
-        return self._index().count(query, None if under is None else self._directory(under), timeout)
+        return self._index().count(query, self._under(under), timeout)
+
+    def table(
+        self,
+        query: str | Tags,
+        columns: Sequence[str],
+        *,
+        under: AnyPath | None = None,
+        limit: int | None = None,
+        numbers: bool = True,
+        timeout: float | None = None,
+    ) -> Table:
+        """A row for each file that `search` would give. Call `to_pandas` or `to_arrow` on it.
+
+        A column is `path`, `@size`, `@mtime`, `@uid`, `@type`, `@name`, `@inode` or a tag's key. Paths are relative.
+        A tag whose values are all numbers becomes a column of numbers, unless `numbers` is false.
+        """
+        found = zip(columns, self._index().table(query, columns, self._under(under), limit, timeout), strict=True)
+        return Table({name: typed(values) if is_tag and numbers else values for name, (values, is_tag) in found})
+
+    def paths(self, inode: int, *, timeout: float | None = None) -> list[P]:
+        """Every path of the file with this inode number that you could find."""
+        return list(map(self._paths(), self._index().paths(inode, timeout)))
+
+    def explain(self, query: str | Tags, *, under: AnyPath | None = None, timeout: float | None = None) -> list[str]:
+        """Why a query finds nothing, such as a misspelt key. The list is empty if it does find something."""
+        return self._index().explain(query, self._under(under), timeout)
 
     def tag_counts(self, key: str | None = None, *, timeout: float | None = None) -> dict[str, int]:
         """The values of `key`, or with none all keys, and how many files have each."""
@@ -114,6 +140,9 @@ class Volume(ABC, Generic[P]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _under(self, path: AnyPath | None) -> int | None:
+        return None if path is None else self._directory(path)
 
     def _write_all(self, files: Files, skip_existing: bool) -> int:
         written = 0

@@ -3,21 +3,22 @@
 //! A retry goes on where the last attempt stopped ([`Once`]). A hit leaves our queue only
 //! when it is handed over. So neither a retry nor an exception repeats or skips a file.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use futures::executor::block_on;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyString};
-use shoal_format::filter::BadArgument;
+use pyo3::types::{PyBytes, PyDict, PyList, PyString};
+use shoal_format::filter::{BadArgument, Cell, Column};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::{Filter, Ino, Tag};
-use shoal_node::{Caller, Count, Hit, Node, Once, Pass, Query};
+use shoal_node::{Caller, Count, EXPLAINING, Explainer, Hit, Node, Once, Pass, Query};
 
 use crate::batches::{Batches, Stream};
 use crate::callback::{self, Held};
@@ -39,15 +40,23 @@ fn path_to(dir: &File) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_raw_fd()).into()
 }
 
+fn stream(mut search: shoal_node::Search) -> Stream<Hit> {
+    Box::new(std::iter::from_fn(move || block_on(search.next()).map_err(io_error).transpose()))
+}
+
 impl Way {
     fn hits(&self, query: Query, after: Ino) -> io::Result<Stream<Hit>> {
         Ok(match self {
             Way::Mount(root) => shoal_fuse::query_after(&path_to(root), query, after)?,
-            Way::Node(node) => {
-                let mut search = node.search_after(query, after);
-                Box::new(std::iter::from_fn(move || block_on(search.next()).map_err(io_error).transpose()))
-            }
+            Way::Node(node) => stream(node.search_after(query, after)),
         })
+    }
+
+    fn paths(&self, ino: Ino) -> io::Result<Stream<Hit>> {
+        match self {
+            Way::Mount(root) => shoal_fuse::paths_of(&path_to(root), [ino]),
+            Way::Node(node) => Ok(stream(node.paths_of(vec![ino], Ino::ROOT, Caller::ROOT))),
+        }
     }
 
     fn counts(&self, key: Option<&[u8]>) -> io::Result<Stream<Count>> {
@@ -62,8 +71,8 @@ impl Way {
 }
 
 impl Index {
-    fn hits(&self, query: Query, timeout: Option<f64>) -> io::Result<Batches<Hit>> {
-        let (way, once) = (self.0.clone(), Arc::new(Mutex::new(Once::new(query))));
+    fn hits(&self, once: Once, timeout: Option<f64>) -> io::Result<Batches<Hit>> {
+        let (way, once) = (self.0.clone(), Arc::new(Mutex::new(once)));
         Batches::start(timeout, move || {
             let (way, once, mut pass) = (way.clone(), once.clone(), Pass::default());
             let next = move || {
@@ -93,7 +102,7 @@ impl Index {
     ) -> PyResult<Search> {
         let query = Query { under: under.map(Ino), limit, ..Query::new(filter(query)?) };
         Ok(Search {
-            batches: self.hits(query, timeout)?,
+            batches: self.hits(Once::new(query), timeout)?,
             hits: VecDeque::new(),
             as_path: Some(Held::new(as_path)),
         })
@@ -102,11 +111,81 @@ impl Index {
     fn count(&self, query: &Bound<PyAny>, under: Option<u64>, timeout: Option<f64>) -> PyResult<usize> {
         let (py, query) =
             (query.py(), Query { under: under.map(Ino), paths: false, ..Query::new(filter(query)?) });
-        let (mut batches, mut count) = (self.hits(query, timeout)?, 0);
+        let (mut batches, mut count) = (self.hits(Once::new(query), timeout)?, 0);
         while let Some(hits) = batches.next(py)? {
             count += hits.len();
         }
         Ok(count)
+    }
+
+    /// Each column's cells, and whether it is a tag's.
+    fn table<'py>(
+        &self,
+        query: &Bound<'py, PyAny>,
+        columns: Vec<Bound<PyString>>,
+        under: Option<u64>,
+        limit: Option<u64>,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<(Bound<'py, PyList>, bool)>> {
+        let names = columns.iter().map(|name| encode(name).map(Vec::from)).collect::<PyResult<Vec<_>>>()?;
+        let (py, columns) = (query.py(), Column::all_named(&names).map_err(value_error)?);
+        let (under, paths) = (under.map(Ino), columns.contains(&Column::Path));
+        let query = Query { under, paths, columns: columns.clone(), limit, ..Query::new(filter(query)?) };
+        let (mut batches, mut hits) = (self.hits(Once::with_corrections(query), timeout)?, Vec::new());
+        while let Some(more) = batches.next(py)? {
+            hits.extend(more);
+        }
+        let mut later = HashSet::new();
+        let stands = Vec::from_iter(hits.iter().rev().map(|hit| !paths || later.insert(&hit.path[..])));
+
+        let lists =
+            Vec::from_iter(columns.iter().map(|column| (PyList::empty(py), column.tag_key().is_some())));
+        for (hit, _) in hits.into_iter().zip(stands.into_iter().rev()).filter(|(_, stands)| *stands) {
+            for (cell, (list, _)) in hit.into_row(&columns).iter().zip(&lists) {
+                match cell {
+                    Cell::Missing => list.append(py.None()),
+                    Cell::Text(text) => list.append(decode(py, text)?),
+                    Cell::Number(number) => list.append(number),
+                    Cell::Time(time) => list.append(time.0),
+                }?;
+            }
+        }
+        Ok(lists)
+    }
+
+    fn paths(&self, py: Python, inode: u64, timeout: Option<f64>) -> PyResult<Vec<Vec<u8>>> {
+        let way = self.0.clone();
+        // All in one batch, so that nothing is left of an attempt that was cut short.
+        let mut batches = Batches::start(timeout, move || {
+            let all = way.paths(Ino(inode))?.collect::<io::Result<Vec<_>>>()?;
+            Ok(Box::new(std::iter::once(Ok(all.concat()))))
+        })?;
+        let paths = BTreeSet::from_iter(batches.next(py)?.into_iter().flatten().map(|hit| hit.path));
+        Ok(Vec::from_iter(paths))
+    }
+
+    fn explain(
+        &self,
+        query: &Bound<PyAny>,
+        under: Option<u64>,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<String>> {
+        let (py, way, filter, under) = (query.py(), self.0.clone(), filter(query)?, under.map(Ino));
+        let any = Query { under, paths: false, limit: Some(1), ..Query::new(filter.clone()) };
+        if self.hits(Once::new(any), timeout)?.next(py)?.is_some() {
+            return Ok(Vec::new());
+        }
+        let mut batches = Batches::start(timeout, move || {
+            let began = Instant::now();
+            let explainer = Explainer {
+                search: &|query| way.hits(query, Ino(0)),
+                counts: &|key| way.counts(key),
+                has_time: &|| began.elapsed() < EXPLAINING,
+                under,
+            };
+            Ok(Box::new(std::iter::once(Ok(explainer.explain(&filter)))))
+        })?;
+        Ok(batches.next(py)?.unwrap_or_default())
     }
 
     fn tag_counts<'py>(

@@ -18,6 +18,7 @@ mod manuals;
 mod metrics;
 mod mkfs;
 mod mount;
+mod paths;
 mod query;
 mod reach;
 mod run;
@@ -25,6 +26,7 @@ mod search;
 mod server;
 mod status;
 mod store;
+mod table;
 mod tag;
 mod tags;
 mod top;
@@ -81,6 +83,8 @@ enum Command {
     Run(run::Run),
     /// Print the files that have the given tags, or match a query
     Search(search::Search),
+    /// Print the paths of the files with these inode numbers
+    Paths(paths::Paths),
     /// Set, remove or list the tags of files
     #[command(subcommand)]
     Tag(tag::Tagging),
@@ -144,6 +148,7 @@ impl Command {
             Command::Down(down) => down.run(),
             Command::Run(run) => run.run(),
             Command::Search(search) => search.run(),
+            Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
             Command::Status(status) => status.run(),

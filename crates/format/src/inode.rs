@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, Malformed};
+use crate::filter::Stat;
 use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
 use crate::pieces::PIECE_BYTES;
-use crate::tag::NAMELESS_XATTR;
+use crate::tag::{NAMELESS_XATTR, XATTR_PREFIX};
 use crate::{Ino, Timestamp};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
@@ -130,6 +131,35 @@ pub struct Head<'a> {
 impl<'a> Head<'a> {
     pub fn decode(inode: &'a [u8]) -> Result<Self, Malformed> {
         Ok(codec::decode_front(inode, "inode")?.0)
+    }
+
+    pub fn has_other_names(&self) -> bool {
+        self.nlink > 1 && self.file_type != FileType::Directory
+    }
+}
+
+/// An inode that is read where it lies, for a scan of millions.
+pub struct InodeRef<'a>(Stored<'a>);
+
+impl<'a> InodeRef<'a> {
+    pub fn decode(inode: &'a [u8]) -> Result<Self, Malformed> {
+        Ok(Self(codec::decode_front(inode, "inode")?.0))
+    }
+
+    pub fn head(&self) -> &Head<'a> {
+        &self.0.head
+    }
+
+    /// The value of a tag, if the inode holds it. `None` if it may have an item of its own.
+    pub fn tag(&self, key: &[u8]) -> Option<Option<&'a [u8]>> {
+        let found = pairs(self.0.xattrs).find(|(name, _)| name.strip_prefix(XATTR_PREFIX) == Some(key));
+        (found.is_some() || self.0.head.spilled_names == 0).then_some(found.map(|(_, value)| value))
+    }
+
+    pub fn stat(&self) -> Stat {
+        let Stored { head: Head { file_type, uid, .. }, size, ctime, mtime_before, .. } = self.0;
+        let mtime = (file_type != FileType::Directory).then_some(Timestamp(ctime.wrapping_sub(mtime_before)));
+        Stat { file_type, size, uid, mtime }
     }
 }
 
@@ -289,6 +319,14 @@ struct Pair<'a>(
     #[serde(serialize_with = "as_bytes")] &'a [u8],
 );
 
+fn pairs(mut packed: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        let (Pair(name, value), after) = codec::decode_front(packed, "inline attribute").ok()?;
+        packed = after;
+        Some((name, value))
+    })
+}
+
 impl InlineXattrs {
     fn decode(packed: &[u8]) -> Result<Self, Malformed> {
         let mut rest = packed;
@@ -304,12 +342,7 @@ impl InlineXattrs {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (Pair(name, value), after) = codec::decode_front(rest, "inline attribute").ok()?;
-            rest = after;
-            Some((name, value))
-        })
+        pairs(&self.0)
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {

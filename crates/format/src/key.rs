@@ -133,6 +133,11 @@ impl Key {
         next
     }
 
+    /// The first inode whose own item isn't below this key.
+    pub fn next_inode(&self) -> Ino {
+        if *self == Self::inode(self.ino) { self.ino } else { self.ino.next() }
+    }
+
     /// The range that holds this key alone.
     pub fn only(&self) -> KeyRange {
         self.clone()..self.next()

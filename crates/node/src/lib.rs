@@ -55,7 +55,8 @@ pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
 pub use crate::search::{
-    Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
+    Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
+    Search, Witness,
 };
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};

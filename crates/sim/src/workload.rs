@@ -402,8 +402,14 @@ impl Worker {
             under => (Ino::ROOT, under),
         };
         let client = self.client.clone();
-        let mut search =
-            client.begin_search(Query { filter, top, under, paths: self.chance(0.7), limit, caller });
+        let mut search = client.begin_search(Query {
+            top,
+            under,
+            paths: self.chance(0.7),
+            limit,
+            caller,
+            ..Query::new(filter)
+        });
         for _ in 0..20 {
             match self.or_cancel(search.step()).await {
                 Ok(true) | Err(Error::Retry) => {}

@@ -25,6 +25,7 @@ mod run;
 mod search;
 mod size;
 mod suites;
+mod tables;
 mod tag;
 mod uninvited;
 mod watch;

@@ -23,6 +23,11 @@ fn files() {
 }
 
 #[test]
+fn tables() {
+    run("tables", "");
+}
+
+#[test]
 fn processes() {
     run("processes", NO_TIMED_COMMITS);
 }

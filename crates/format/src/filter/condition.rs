@@ -6,6 +6,7 @@ use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
+use super::attribute::{Comparison, between};
 use super::number::{self, Limit, Number};
 use super::time::{self, Moment};
 use crate::Tag;
@@ -19,6 +20,8 @@ pub enum Condition {
     /// The value starts with this tag's. If that is empty, the file only has to have the key.
     Prefix(Tag),
     Within(Interval),
+    /// No tag meets it, and the index is [never asked](super::Filter::without_attributes) for it.
+    Attribute(Box<Comparison>),
 }
 
 /// Of numbers, or of dates; or of both, if each bound reads as either, as a year does. No other value is within it.
@@ -38,7 +41,12 @@ impl Condition {
         match self {
             Self::Exact(tag) | Self::Prefix(tag) => tag.key(),
             Self::Within(interval) => &interval.key,
+            Self::Attribute(comparison) => comparison.attribute.key().as_bytes(),
         }
+    }
+
+    pub fn comparison(&self) -> Option<&Comparison> {
+        if let Self::Attribute(comparison) = self { Some(comparison) } else { None }
     }
 
     /// Whether the tag with these bytes meets it.
@@ -53,6 +61,7 @@ impl Condition {
                 let (key, value) = tag::split(tag);
                 key == interval.key && interval.contains(value)
             }
+            Self::Attribute(_) => false,
         }
     }
 
@@ -79,6 +88,7 @@ impl Condition {
                 let dates = texts.map(|it| Position(at(&it.start).into())..Position(at(&it.end).into()));
                 numbers.into_iter().chain(dates).collect()
             }
+            Self::Attribute(_) => Vec::new(),
         }
     }
 
@@ -100,17 +110,7 @@ impl Interval {
             Bound::Unbounded => Some(None),
         };
         let numbers = limit(&low).zip(limit(&high)).map(|limits| Box::new(limits.into()));
-        let start = match &low {
-            Bound::Included(text) => time::period(text).map(|period| period.start),
-            Bound::Excluded(text) => time::period(text).map(|period| period.end),
-            Bound::Unbounded => Some(Moment::MIN),
-        };
-        let end = match &high {
-            Bound::Included(text) => time::period(text).map(|period| period.end),
-            Bound::Excluded(text) => time::period(text).map(|period| period.start),
-            Bound::Unbounded => Some(Moment::MAX),
-        };
-        let dates = start.zip(end).map(|(start, end)| start..end);
+        let dates = between(&low, &high, time::period);
         (numbers.is_some() || dates.is_some()).then_some(Self { key, low, high, numbers, dates })
     }
 

@@ -1,9 +1,11 @@
-//! What a search asks of a file's tags: conditions, joined by `and`, `or` and `not`.
+//! What a search asks of a file: conditions on its tags and attributes, joined by `and`, `or` and `not`.
 //!
 //! `docs/search.md` is the language's manual. A filter travels as its text, so one parser guards
 //! every way in, and bounds how deep and how wide it can be.
 
 mod argument;
+mod attribute;
+mod column;
 mod condition;
 pub(crate) mod number;
 mod parse;
@@ -14,10 +16,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::argument::BadArgument;
+pub use self::attribute::{Attribute, Comparison, NamePattern, Stat};
+pub use self::column::{BadColumns, Cell, Column, IsoTime};
 pub use self::condition::{Condition, Interval, stretch_of_key};
 pub use self::parse::BadFilter;
 pub use self::spell::Word;
 use crate::Tag;
+use crate::inode::InodeRef;
 
 /// Whoever answers one puts what it knows of each condition in that condition's place.
 #[derive(Debug, Clone, PartialEq)]
@@ -47,6 +52,48 @@ impl Filter {
     /// Whether all its conditions are exact tags, each of which the index finds in one descent.
     pub fn is_exact(&self) -> bool {
         self.conditions().iter().all(|condition| matches!(condition, Condition::Exact(_)))
+    }
+
+    /// Whether it holds for this inode, or depends on what other items say.
+    pub fn may_accept(&self, inode: &InodeRef) -> bool {
+        let (head, stat) = (inode.head(), inode.stat());
+        let is_named = |pattern: &NamePattern| (!head.has_other_names()).then(|| pattern.matches(head.name));
+        let is_met = |condition: &Condition| match condition.comparison() {
+            Some(comparison) => comparison.is_met(&stat, is_named),
+            None => {
+                let tag = inode.tag(condition.key())?.and_then(|value| Tag::new(condition.key(), value).ok());
+                Some(tag.is_some_and(|tag| condition.accepts(tag.as_bytes())))
+            }
+        };
+        self.verdict(&is_met) != Some(false)
+    }
+
+    /// The keys of its conditions on tags.
+    pub fn tag_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.conditions().into_iter().filter(|it| it.comparison().is_none()).map(Condition::key)
+    }
+
+    /// Its conditions on attributes.
+    pub fn comparisons(&self) -> impl Iterator<Item = &Comparison> {
+        self.conditions().into_iter().filter_map(Condition::comparison)
+    }
+
+    /// A filter on tags alone that holds wherever this one does. It may have no condition at all.
+    pub fn without_attributes(&self) -> Self {
+        self.loosened(true).unwrap_or(Self::All(Vec::new()))
+    }
+
+    /// The filter if each attribute leant towards `outcome`. `None` if it would then always come out so.
+    fn loosened(&self, outcome: bool) -> Option<Self> {
+        let (parts, is_all) = match self {
+            Self::Is(condition) => return condition.comparison().is_none().then(|| self.clone()),
+            Self::Not(filter) => return Some(Self::Not(Box::new(filter.loosened(!outcome)?))),
+            Self::All(parts) => (parts, true),
+            Self::Any(parts) => (parts, false),
+        };
+        let left = Vec::from_iter(parts.iter().filter_map(|part| part.loosened(outcome)));
+        let is_settled = if is_all == outcome { left.is_empty() } else { left.len() < parts.len() };
+        (!is_settled).then(|| if is_all { Self::all(left) } else { Self::Any(left) })
     }
 }
 
@@ -84,12 +131,25 @@ impl<C> Filter<C> {
     }
 
     pub fn holds(&self, is_met: &impl Fn(&C) -> bool) -> bool {
-        match self {
-            Self::Is(condition) => is_met(condition),
-            Self::Not(filter) => !filter.holds(is_met),
-            Self::All(all) => all.iter().all(|filter| filter.holds(is_met)),
-            Self::Any(any) => any.iter().any(|filter| filter.holds(is_met)),
+        self.verdict(&|condition| Some(is_met(condition))) == Some(true)
+    }
+
+    /// Whether it holds, where `None` stands for what isn't known.
+    pub fn verdict(&self, is_met: &impl Fn(&C) -> Option<bool>) -> Option<bool> {
+        let (parts, decisive) = match self {
+            Self::Is(condition) => return is_met(condition),
+            Self::Not(filter) => return filter.verdict(is_met).map(|holds| !holds),
+            Self::All(parts) => (parts, false),
+            Self::Any(parts) => (parts, true),
+        };
+        let mut verdict = Some(!decisive);
+        for part in parts {
+            match part.verdict(is_met) {
+                Some(holds) if holds == decisive => return Some(decisive),
+                other => verdict = verdict.and(other),
+            }
         }
+        verdict
     }
 
     /// Whether its form shows that a file must meet some condition, so that the index lists every candidate.

@@ -3,20 +3,24 @@
 //! ```text
 //! any        all { "or" all }
 //! all        one { "and" one }
-//! one        "not" one | "(" any ")" | "has" key | "has" "(" key ")" | key comparison
+//! one        "not" one | "(" any ")" | "has" key | "has" "(" key ")" | key comparison | attribute comparison
 //! comparison ("=" | "!=") (word | word "*" | "*" | word ".." | ".." word | word ".." word)
 //!            | ("<" | "<=" | ">" | ">=") word
 //! ```
 //!
-//! A key or word is bare, or in quotes of either kind, within which a backslash escapes.
+//! A key or word is bare, or in quotes of either kind, within which a backslash escapes. An attribute, such as `@size`,
+//! is always bare: in quotes it is a tag's key. `@name` takes words and stars in any order.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
-use super::{Condition, Filter, Interval, number, time};
+use super::attribute::Test;
+use super::spell::Bounds;
+use super::{Attribute, Comparison, Condition, Filter, Interval, NamePattern, Word, number, time};
 use crate::Tag;
+use crate::inode::FileType;
 use crate::limits::MAX_QUERY_TAGS;
 
 /// How deep parentheses and `not`s may nest. Everything that walks a filter recurses.
@@ -63,6 +67,22 @@ pub fn parse(text: &[u8], depth: usize) -> Result<Filter> {
     }
 }
 
+/// The attribute that is the first key of `text`.
+fn leading_attribute(text: &[u8]) -> Option<Attribute> {
+    let ends_key = |byte: &u8| byte.is_ascii_whitespace() || ENDS_KEY.contains(byte) || *byte == b')';
+    Attribute::with_key(text.split(ends_key).next()?)
+}
+
+/// The low bound and the high one that a sign makes of the word after it.
+fn bounds(sign: &str, word: Bytes) -> (Bound<Bytes>, Bound<Bytes>) {
+    let bound = if sign.ends_with('=') { Included(word) } else { Excluded(word) };
+    match sign {
+        "<" | "<=" => (Unbounded, bound),
+        ">" | ">=" => (bound, Unbounded),
+        _ => (bound.clone(), bound),
+    }
+}
+
 #[derive(Clone)]
 struct Parser<'a> {
     text: &'a [u8],
@@ -99,11 +119,19 @@ impl Parser<'_> {
             self.close(start).map(|()| filter)
         } else if self.keyword("has") {
             let open = self.start();
-            let (is_enclosed, key) = (self.sign("("), self.key("expected a key")?);
+            let is_enclosed = self.sign("(");
+            if self.attribute().is_some() {
+                return Err(
+                    self.since(start, "every file has this; for a tag of that name, put the key in quotes")
+                );
+            }
+            let key = self.key("expected a key")?;
             if is_enclosed {
                 self.close(open)?;
             }
             self.count(start, Condition::Prefix(key))
+        } else if let Some(attribute) = self.attribute() {
+            self.attribute_comparison(start, attribute)
         } else {
             let key = self.key("expected a condition, such as key=value")?;
             self.comparison(start, key)
@@ -113,15 +141,13 @@ impl Parser<'_> {
     /// `key` is a tag with no value.
     fn comparison(&mut self, start: usize, key: Tag) -> Result<Filter> {
         let after_key = self.since(start, "expected key=value, key<value or `has key`");
-        let sign =
-            ["!=", "<=", ">=", "=", "<", ">"].into_iter().find(|sign| self.sign(sign)).ok_or(after_key)?;
+        let sign = self.comparison_sign().ok_or(after_key)?;
         let from = self.start();
         let condition = match sign {
             "=" | "!=" => self.pattern(&key)?,
             _ => {
                 let word = self.word()?.ok_or_else(|| self.unexpected("expected a number or a date"))?;
-                let bound = if sign.ends_with('=') { Included(word) } else { Excluded(word) };
-                let (low, high) = if sign.starts_with('<') { (Unbounded, bound) } else { (bound, Unbounded) };
+                let (low, high) = bounds(sign, word);
                 self.interval(from, &key, low, high)?
             }
         };
@@ -133,6 +159,68 @@ impl Parser<'_> {
             ]));
         }
         Ok(filter)
+    }
+
+    fn comparison_sign(&mut self) -> Option<&'static str> {
+        ["!=", "<=", ">=", "=", "<", ">"].into_iter().find(|sign| self.sign(sign))
+    }
+
+    /// Takes it if it is next.
+    fn attribute(&mut self) -> Option<Attribute> {
+        let attribute = leading_attribute(self.rest())?;
+        self.at += attribute.key().len();
+        Some(attribute)
+    }
+
+    fn attribute_comparison(&mut self, start: usize, attribute: Attribute) -> Result<Filter> {
+        let after_key = self.since(start, attribute.usage());
+        let sign = self.comparison_sign().ok_or(after_key)?;
+        let (from, is_equation) = (self.start(), matches!(sign, "=" | "!="));
+        let misused = self.unexpected(attribute.usage());
+        let (test, spelling) = match attribute {
+            _ if self.take(b"=") => return Err(self.since(from, "one `=` is enough")),
+            Attribute::Name if is_equation => {
+                let text = Some(self.words_and_stars()?).filter(|text| !text.is_empty()).ok_or(misused)?;
+                let spelling = format!("={}", Word(&text));
+                (Test::Name(NamePattern::new(text).map_err(|why| self.since(from, why))?), spelling)
+            }
+            Attribute::Type if is_equation => {
+                let word = self.word()?.unwrap_or_default();
+                (Test::Type(FileType::with_letter(&word).ok_or(misused)?), format!("={}", Word(&word)))
+            }
+            _ => {
+                let (low, high) = match (self.word()?, is_equation && self.take(b"..")) {
+                    (first, true) => [first, self.word()?].map(|it| it.map_or(Unbounded, Included)).into(),
+                    (Some(word), false) => bounds(sign, word),
+                    (None, false) => (Unbounded, Unbounded),
+                };
+                let has_bound = (&low, &high) != (&Unbounded, &Unbounded);
+                let values = attribute.between(&low, &high).filter(|_| has_bound).ok_or(misused)?;
+                let spelling = match &low {
+                    _ if values.is_empty() => {
+                        return Err(self.since(from, "this range runs backwards; swap its ends"));
+                    }
+                    Included(word) if low == high => format!("={}", Word(word)),
+                    _ => Bounds(&low, &high).to_string(),
+                };
+                (Test::Within(values), spelling)
+            }
+        };
+        let filter =
+            self.count(start, Condition::Attribute(Box::new(Comparison { attribute, test, spelling })))?;
+        Ok(if sign == "!=" { Filter::Not(Box::new(filter)) } else { filter })
+    }
+
+    /// Up to a space or a parenthesis that isn't in quotes.
+    fn words_and_stars(&mut self) -> Result<Vec<u8>> {
+        let mut text = Vec::from(self.word()?.unwrap_or_default());
+        loop {
+            match self.token(|_| false)? {
+                Some(word) => text.extend(word),
+                None if self.take(b"*") => text.push(b'*'),
+                None => return Ok(text),
+            }
+        }
     }
 
     fn pattern(&mut self, key: &Tag) -> Result<Condition> {
@@ -173,7 +261,8 @@ impl Parser<'_> {
             }
             None => "a range is of numbers, or of dates such as 2024-03-01 or 2024-03-01T12:00Z",
         };
-        Err(BadFilter { is_in_range, ..self.since(from, why) })
+        let hint = Attribute::resembling(key.key()).map(|it| format!("; the file's own is {}", it.key()));
+        Err(BadFilter { is_in_range, ..self.since(from, why.to_owned() + &hint.unwrap_or_default()) })
     }
 
     fn count(&mut self, start: usize, condition: Condition) -> Result<Filter> {

@@ -1,10 +1,12 @@
 //! Writes a filter so that it reads back the same.
 
 use std::fmt::{self, Display, Formatter};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use bytes::Bytes;
 
 use super::parse::{ENDS_KEY, ENDS_WORD, KEYWORDS};
-use super::{Condition, Filter};
+use super::{Attribute, Condition, Filter};
 
 impl Display for Filter {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
@@ -27,19 +29,32 @@ impl Display for Filter {
 
 impl Display for Condition {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        if let Self::Attribute(comparison) = self {
+            return write!(f, "{}{}", comparison.attribute.key(), comparison.spelling);
+        }
         write!(f, "{}", Word(self.key()))?;
         match self {
             Self::Exact(tag) => write!(f, "={}", Word(&tag.value())),
             Self::Prefix(tag) if tag.value().is_empty() => write!(f, "=*"),
             Self::Prefix(tag) => write!(f, "={}*", Word(&tag.value())),
-            Self::Within(interval) => match (&interval.low, &interval.high) {
-                (Included(low), Included(high)) => write!(f, "={}..{}", Word(low), Word(high)),
-                (Included(low), _) => write!(f, ">={}", Word(low)),
-                (Excluded(low), _) => write!(f, ">{}", Word(low)),
-                (_, Included(high)) => write!(f, "<={}", Word(high)),
-                (_, Excluded(high)) => write!(f, "<{}", Word(high)),
-                (Unbounded, Unbounded) => unreachable!("the parser makes no such interval"),
-            },
+            Self::Within(interval) => Bounds(&interval.low, &interval.high).fmt(f),
+            Self::Attribute(_) => unreachable!("it has been written"),
+        }
+    }
+}
+
+/// The low one and the high one, as they follow a key.
+pub(super) struct Bounds<'a>(pub &'a Bound<Bytes>, pub &'a Bound<Bytes>);
+
+impl Display for Bounds<'_> {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        match (self.0, self.1) {
+            (Included(low), Included(high)) => write!(f, "={}..{}", Word(low), Word(high)),
+            (Included(low), _) => write!(f, ">={}", Word(low)),
+            (Excluded(low), _) => write!(f, ">{}", Word(low)),
+            (_, Included(high)) => write!(f, "<={}", Word(high)),
+            (_, Excluded(high)) => write!(f, "<{}", Word(high)),
+            (Unbounded, Unbounded) => unreachable!("the parser makes no such interval"),
         }
     }
 }
@@ -54,6 +69,7 @@ impl Display for Word<'_> {
         let is_bare = self.0.last().is_some_and(|&last| last != b'.')
             && self.0.iter().all(is_plain)
             && !self.0.windows(2).any(|pair| pair == b"..")
+            && Attribute::with_key(self.0).is_none()
             && !KEYWORDS.iter().any(|keyword| keyword.as_bytes().eq_ignore_ascii_case(self.0));
         if is_bare {
             return f.write_str(str::from_utf8(self.0).expect("it is ASCII"));

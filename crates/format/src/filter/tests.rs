@@ -111,8 +111,8 @@ fn a_mistake_is_pointed_out() {
 }
 
 fn piece() -> impl Strategy<Value = Vec<u8>> {
-    let words =
-        "k|k=|k>|k<=|k!=|k=1| and | or |not |has |(|)|*|..|.|'|\"|\\|\\x|1|-|e9|2024-02|-29|T10:00|Z| |and";
+    let words = "k|k=|k>|k<=|k!=|k=1| and | or |not |has |(|)|*|..|.|'|\"|\\|\\x|1|-|e9|2024-02|-29|T10:00|Z| |and\
+        |@size|@size=|@mtime<|@type=f|@name=|[|]";
     prop_oneof![20 => select(words.split('|').map(Vec::from).collect::<Vec<_>>()), 1 => vec(any::<u8>(), 1)]
 }
 
@@ -201,5 +201,52 @@ fn an_argument_is_a_query_if_it_reads_as_one_and_otherwise_a_plain_tag() {
     }
     for neither in ["k", "=v", ""] {
         assert!(matches!(read(neither), Err(BadArgument::Tag(_))), "{neither}");
+    }
+}
+
+#[test]
+fn which_attributes_each_condition_finds() {
+    let mtime = Some(crate::Timestamp(1_577_836_799_999_999_999));
+    let stat = Stat { file_type: crate::inode::FileType::Regular, size: 1 << 20, uid: 1000, mtime };
+    let holds = |query: &str| {
+        let filter = Filter::from_argument(query.as_bytes()).unwrap();
+        assert_eq!(Filter::parse(filter.to_string()).unwrap(), filter);
+        let is_named = |pattern: &NamePattern| Some(pattern.matches(b"\xc3\xa5 (2)\xff.nc"));
+        filter.verdict(&|condition| condition.comparison()?.is_met(&stat, is_named)).unwrap()
+    };
+    let met = r#"@size=1M|@size>1MB|@size>=1048576|@size=0.5m..1MiB|@size<1.5G|@size != 0|@size=..1024k|@uid=1000|@uid>999
+        |@mtime<2020-01|@mtime=2019|@mtime=2019-12-31|@mtime>2020-01-01T00:59:59+01:00|@type=f|@type!=d|@type=f or k=v
+        |@name=*.nc|@name=**|@name='*.nc'|@name=? (2)?.nc|@name="å ("[0-9]*|@name=*"\xff".[!a]c|not @name=*.NC"#;
+    met.split('|').for_each(|query| assert!(holds(query.trim()), "{query}"));
+    let unmet = r#"@size>1M|@size<1M|@size=1MB|@uid=0..999|@mtime>2019|@mtime>=2020-01|@mtime<1960|@type=l|@type=d and k=v
+        |@name=.nc|@name=*.n|@name=??" (2)"*|@name=*"\xfe"*|@name=[*].nc"#;
+    unmet.split('|').for_each(|query| assert!(!holds(query.trim()), "{query}"));
+}
+
+#[test]
+fn an_attribute_is_never_taken_for_a_tag_nor_a_tag_for_an_attribute() {
+    let mistakes = "@size=big|@size=|@size=1*|@size=-1|@size=2M..1M|@size=..|@size==1|@mtime>5|@uid=ann|@type=x|@type>f\
+        |@name=|@name>a|@name=a/b|@name=[a|@name=[^a]|has @size";
+    for mistake in mistakes.split('|') {
+        assert!(matches!(Filter::from_argument(mistake.as_bytes()), Err(BadArgument::Query(_))), "{mistake}");
+    }
+    let tag = |text: &str| Filter::tags([Tag::parse(text.as_bytes()).unwrap()]);
+    assert_eq!(Filter::parse(tag("@size=1").to_string()), Ok(tag("@size=1")));
+    for text in ["@sizes=1", "size=1", "@inode=1", "k=@size", "@size(m)=3"] {
+        assert_eq!(Filter::from_argument(text.as_bytes()), Ok(tag(text)));
+    }
+    assert!(Filter::parse("size>1M").unwrap_err().why.contains("@size"));
+}
+
+#[test]
+fn the_index_is_asked_for_no_less_than_could_match() {
+    for (query, asked) in [
+        ("a=1 and @uid=0", "a=1"),
+        ("a=1 or @uid=0", ""),
+        ("not (a=1 and @uid=0)", ""),
+        ("b=1 and not (a=1 or @uid=0)", "b=1 and not (a=1)"),
+        ("a=1 and @uid=0 or b=1 and not @uid=0", "a=1 or b=1"),
+    ] {
+        assert_eq!(Filter::parse(query).unwrap().without_attributes().to_string(), asked);
     }
 }

@@ -6,6 +6,8 @@ use jiff::ToSpan;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::Pieces;
 
+use crate::Timestamp;
+
 /// Counts from 1970. Each second has room for its nanoseconds, and then for those of a leap second.
 pub type Moment = i128;
 
@@ -17,6 +19,13 @@ const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 /// The moment that a value stands for. A day or a month stands for its start.
 pub fn moment(text: &[u8]) -> Option<Moment> {
     hyphenated(text).map(|period| period.start)
+}
+
+pub fn moment_of(Timestamp(nanoseconds): Timestamp) -> Moment {
+    nanoseconds
+        .div_euclid(NANOSECONDS)
+        .saturating_mul(SECOND)
+        .saturating_add(nanoseconds.rem_euclid(NANOSECONDS))
 }
 
 /// All that a query's bound stands for: a whole year, month or day, or one moment. `2024` and `20240301` count here.

@@ -1,5 +1,6 @@
 //! The other end of the pipe, in a program that searches a mount.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
@@ -12,7 +13,7 @@ use shoal_format::status::Status;
 use shoal_format::{Ino, Tag, codec};
 use shoal_node::{Batches, Count, Hit, Once, Pass, Query, Retag};
 
-use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Told, contents, wrap};
+use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
 
 struct Client {
     dir: File,
@@ -56,6 +57,29 @@ impl Client {
             client.take_if(|_| matches!(told, Ok(Told::Complete) | Err(_)));
             Some(told).filter(|told| !matches!(told, Ok(Told::Complete)))
         })
+    }
+
+    fn into_hits(self) -> Batches {
+        Box::new(self.into_answers().map(|told| {
+            Ok(match told? {
+                Told::Hits { inodes, paths } => {
+                    let (mut ino, mut paths) = (0u64, paths.split(|&byte| byte == 0));
+                    let absolute = |gap| {
+                        ino = ino.wrapping_add(gap);
+                        Hit {
+                            ino: Ino(ino),
+                            path: paths.next().map_or(Vec::new(), <[u8]>::to_vec),
+                            ..Hit::default()
+                        }
+                    };
+                    inodes.into_iter().map(absolute).collect()
+                }
+                Told::Rows(rows) => {
+                    rows.into_iter().map(|(ino, path, cells)| Hit { ino, path: path.into(), cells }).collect()
+                }
+                _ => Vec::new(),
+            })
+        }))
     }
 
     fn told(&mut self) -> io::Result<Told> {
@@ -109,22 +133,26 @@ pub fn query_after(mount: &Path, query: Query, after: Ino) -> io::Result<Batches
 
 fn pass_at(
     dir: File,
-    Query { filter, under, paths, limit, top: _, caller: _ }: Query,
+    Query { filter, under, paths, columns, limit, top: _, caller: _ }: Query,
     after: Ino,
 ) -> io::Result<Batches> {
     if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {
         let why = format!("a search needs a tag, and has too many tags with more than {MAX_QUERY_TAGS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
-    let client = Client::ask_at(dir, &Ask::Search { filter, under, paths, limit, after })?;
-    Ok(Box::new(client.into_answers().map(|told| {
-        let Told::Hits { inodes, paths } = told? else { return Ok(Vec::new()) };
-        let (mut ino, mut paths) = (0u64, paths.split(|&byte| byte == 0));
-        let absolute = |gap| {
-            ino = ino.wrapping_add(gap);
-            Hit { ino: Ino(ino), path: paths.next().map_or(Vec::new(), <[u8]>::to_vec) }
-        };
-        Ok(inodes.into_iter().map(absolute).collect())
+    let is_plain = columns.is_empty() && filter.comparisons().next().is_none();
+    let search = Search { filter, under, paths, limit, after };
+    let ask = if is_plain { Ask::Search(search) } else { Ask::Table(search, columns) };
+    Ok(Client::ask_at(dir, &ask)?.into_hits())
+}
+
+/// Every path from `mount` to each of these files that the caller can find, in order of inode.
+pub fn paths_of(mount: &Path, inos: impl IntoIterator<Item = Ino>) -> io::Result<Batches> {
+    let (dir, inos) = (File::open(mount)?, Vec::from_iter(BTreeSet::from_iter(inos)));
+    let asks = Vec::from_iter(inos.chunks(MAX_PATHS).map(|some| Ask::Paths(some.to_vec())));
+    Ok(Box::new(asks.into_iter().flat_map(move |ask| {
+        let client = dir.try_clone().and_then(|dir| Client::ask_at(dir, &ask));
+        client.map_or_else(|error| Box::new(std::iter::once(Err(error))) as Batches, Client::into_hits)
     })))
 }
 

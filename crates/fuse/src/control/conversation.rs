@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
+use shoal_format::filter::Column;
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
@@ -60,7 +61,7 @@ async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)
     loop {
         let lane = Lane::Query { is_long: !search.is_awaited() };
         let stepping = env.start(lane, async move {
-            let told = search.step().await?.filter(|hits| !hits.is_empty()).map(|hits| Told::hits(&hits));
+            let told = search.step().await?.filter(|hits| !hits.is_empty()).map(Told::hits);
             Ok::<_, Error>((told, search))
         });
         match stepping.await? {
@@ -69,6 +70,13 @@ async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)
             (None, stepped) => search = stepped,
         }
         shoal_env::yield_now().await;
+    }
+}
+
+impl super::Search {
+    fn begin(self, node: &Node, columns: Vec<Column>, top: Ino, caller: Caller) -> Search {
+        let Self { filter, under, paths, limit, after } = self;
+        node.search_after(Query { filter, top, under, paths, columns, limit, caller }, after)
     }
 }
 
@@ -179,21 +187,15 @@ impl Conversation {
         ask: Ask,
     ) -> Result<(), Error> {
         let seat = self.seat.clone().expect("it is taken before any exchange");
+        let caller = caller(node, asker, (device, top), seat);
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
-            Ask::Search { filter, under, paths, limit, after } => {
-                let query = Query {
-                    filter,
-                    top,
-                    under,
-                    paths,
-                    limit,
-                    caller: caller(node, asker, (device, top), seat).await?,
-                };
-                let (env, search) = (node.env().clone(), node.search_after(query, after));
-                let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
-                self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
+            Ask::Search(search) => self.give_hits(node, search.begin(node, Vec::new(), top, caller.await?)),
+            Ask::Table(search, columns) => {
+                self.give_hits(node, search.begin(node, columns, top, caller.await?))
             }
+            Ask::Paths(inos) if inos.len() > MAX_PATHS => return Err(Error::Invalid("too many inodes")),
+            Ask::Paths(inos) => self.give_hits(node, node.paths_of(inos, top, caller.await?)),
             Ask::Retag { retag, paths } => {
                 if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
                     return Err(Error::Invalid("too many paths"));
@@ -203,8 +205,7 @@ impl Conversation {
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
-                let counts =
-                    node.counts(key.as_deref(), top, caller(node, asker, (device, top), seat).await?);
+                let counts = node.counts(key.as_deref(), top, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });
@@ -212,6 +213,12 @@ impl Conversation {
             }
         }
         Ok(())
+    }
+
+    fn give_hits(&mut self, node: &Node, search: Search) {
+        let env = node.env().clone();
+        let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
+        self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
     }
 
     async fn next(&mut self, node: &Node) -> (Bytes, bool) {

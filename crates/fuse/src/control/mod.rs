@@ -13,12 +13,13 @@ mod witness;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{Count, Hit, Retag};
 
-pub use self::client::{counts, query, query_after, retag, search, status};
+pub use self::client::{counts, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -27,18 +28,12 @@ const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
 const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
-/// In one batch of retags. Each takes some hundreds of bytes while it is followed, however short it is.
+/// In one batch of retags, or of inodes whose paths are wanted. Each takes some hundreds of bytes while it is followed, however short it is.
 const MAX_PATHS: usize = 1 << 14;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {
-    Search {
-        filter: Filter,
-        under: Option<Ino>,
-        paths: bool,
-        limit: Option<u64>,
-        after: Ino,
-    },
+    Search(Search),
     Counts {
         key: Option<Vec<u8>>,
     },
@@ -48,6 +43,18 @@ enum Ask {
         retag: Retag,
         paths: Bytes,
     },
+    /// Also for any search by attributes. A mount that is older than those would take them for tags, but refuses this.
+    Table(Search, Vec<Column>),
+    Paths(Vec<Ino>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Search {
+    filter: Filter,
+    under: Option<Ino>,
+    paths: bool,
+    limit: Option<u64>,
+    after: Ino,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,10 +76,15 @@ enum Told {
         errno: i32,
         message: String,
     },
+    /// Hits that have cells.
+    Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
 }
 
 impl Told {
-    fn hits(hits: &[Hit]) -> Self {
+    fn hits(hits: Vec<Hit>) -> Self {
+        if hits.first().is_some_and(|hit| !hit.cells.is_empty()) {
+            return Self::Rows(hits.into_iter().map(|hit| (hit.ino, hit.path.into(), hit.cells)).collect());
+        }
         let (mut previous, mut paths) = (0, Vec::new());
         let inodes = hits.iter().map(|hit| hit.ino.0 - std::mem::replace(&mut previous, hit.ino.0)).collect();
         for hit in hits.iter().take_while(|hit| !hit.path.is_empty()) {

@@ -144,7 +144,7 @@ impl Counts {
     }
 
     fn sifter(&self) -> Sifter<'_> {
-        Sifter { caller: &self.caller, top: self.top, under: None, trial: None, paths: false }
+        Sifter::new(&self.caller, self.top)
     }
 
     async fn walk(

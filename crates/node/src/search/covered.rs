@@ -62,7 +62,7 @@ impl Covered {
         };
         let (mut found, astray) = watched.witness.follow(found).await?;
         if let Some(Astray { hit, cover }) = &astray {
-            found.hits.retain(|(ino, _)| ino < hit);
+            found.keep_hits_before(*hit);
             watched.met.lock().extend(cover.clone());
         }
         Ok((found, astray))

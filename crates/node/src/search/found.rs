@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use shoal_format::Ino;
+use shoal_format::filter::Cell;
 
 use super::Hit;
 
@@ -30,8 +31,16 @@ struct Name {
 pub struct Found {
     /// In order of inode number.
     pub(super) hits: VecDeque<(Ino, PathId)>,
+    /// One for each hit, if any columns were asked for.
+    rows: VecDeque<Box<[Cell]>>,
+    row_bytes: usize,
     names: Vec<Name>,
     bytes: Vec<u8>,
+}
+
+fn size_of_row(row: &[Cell]) -> usize {
+    let text = |cell: &Cell| if let Cell::Text(text) = cell { text.len() } else { 0 };
+    size_of_val(row) + row.iter().map(text).sum::<usize>()
 }
 
 impl Found {
@@ -63,6 +72,21 @@ impl Found {
         Some(way.map_while(|at| Some((self.name(at)?.1, self.names[at.0 as usize].ino))))
     }
 
+    pub(super) fn add_row(&mut self, row: Box<[Cell]>) {
+        self.row_bytes += size_of_row(&row);
+        self.rows.push_back(row);
+    }
+
+    pub(super) fn keep_hits_before(&mut self, end: Ino) {
+        self.hits.retain(|(ino, _)| *ino < end);
+        self.rows.truncate(self.hits.len());
+    }
+
+    pub(super) fn forget_paths(&mut self) {
+        self.hits.iter_mut().for_each(|(_, path)| *path = PathId::EMPTY);
+        (self.names, self.bytes) = Default::default();
+    }
+
     pub fn name_count(&self) -> usize {
         self.names.len()
     }
@@ -73,29 +97,30 @@ impl Found {
         self.bytes.truncate(self.names.last().map_or(0, |name| name.end as usize));
     }
 
-    /// The memory that the names take.
+    /// The memory that the names and rows take.
     pub fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.names[..])
+        self.bytes.len() + size_of_val(&self.names[..]) + self.row_bytes
     }
 
-    /// Moves the first hits to `spelled`, until their paths have used up `room`.
+    /// Moves the first hits to `spelled`, until their paths and rows have used up `room`.
     pub fn spell(&mut self, spelled: &mut Vec<Hit>, room: &mut usize) {
-        if self.names.is_empty() {
+        if self.names.is_empty() && self.rows.is_empty() {
             let hits = Vec::from(std::mem::take(&mut self.hits));
-            return spelled.extend(hits.into_iter().map(|(ino, _)| Hit { ino, path: Vec::new() }));
+            return spelled.extend(hits.into_iter().map(|(ino, _)| Hit { ino, ..Hit::default() }));
         }
         // Most hits are in the same directory as the one before.
         let (mut dir, mut dir_path) = (PathId::EMPTY, Vec::new());
         while *room > 0
             && let Some((ino, last)) = self.hits.pop_front()
         {
-            let (above, name) = self.name(last).expect("either all hits have paths or none has");
+            let cells = self.rows.pop_front().unwrap_or_default();
+            let (above, name) = self.name(last).unwrap_or((PathId::EMPTY, &[]));
             if above != dir {
                 dir = above;
                 self.spell_directory(dir, &mut dir_path);
             }
-            *room = room.saturating_sub(dir_path.len() + name.len());
-            spelled.push(Hit { ino, path: [&dir_path, name].concat() });
+            *room = room.saturating_sub(dir_path.len() + name.len() + size_of_row(&cells));
+            spelled.push(Hit { ino, path: [&dir_path, name].concat(), cells });
         }
     }
 

@@ -1,4 +1,4 @@
-//! Searching by tag, with no locks and no pins.
+//! Searching by tags and attributes, with no locks and no pins.
 //!
 //! A search asks the server where its tags' entries are, and reads them from the disk. If a block has
 //! been freed and reused meanwhile, its checksum says so; the search then takes a new snapshot and
@@ -9,9 +9,11 @@
 //!
 //! A caller decides how much work a search is. So all of that is done in the caller's task, and none under the node's mutex.
 
+mod candidates;
 mod connections;
 mod counts;
 mod covered;
+mod explain;
 mod found;
 mod gaps;
 mod given;
@@ -28,14 +30,17 @@ use std::time::Duration;
 
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Instant, Mark};
+use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
+use self::candidates::Candidates;
 pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
 pub use self::covered::{Astray, Cover, Covered, Witness};
+pub use self::explain::{EXPLAINING, Explainer};
 pub use self::found::Found;
 use self::given::Given;
 use self::metered::Metered;
@@ -67,6 +72,8 @@ pub struct Query {
     pub under: Option<Ino>,
     /// Paths are most of a selective search's cost.
     pub paths: bool,
+    /// Each hit has a cell for each of these.
+    pub columns: Vec<Column>,
     pub limit: Option<u64>,
     /// Only files that it could find with `find` and `getfattr` from `top` are found.
     pub caller: Caller,
@@ -75,7 +82,15 @@ pub struct Query {
 impl Query {
     /// For the paths of all the files that match, as root.
     pub fn new(filter: Filter) -> Self {
-        Self { filter, top: Ino::ROOT, under: None, paths: true, limit: None, caller: Caller::ROOT }
+        Self {
+            filter,
+            top: Ino::ROOT,
+            under: None,
+            paths: true,
+            columns: Vec::new(),
+            limit: None,
+            caller: Caller::ROOT,
+        }
     }
 
     /// The same, for the files that have all of these tags.
@@ -84,11 +99,25 @@ impl Query {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Hit {
     pub ino: Ino,
     /// From the directory that was searched, with no leading slash. Empty unless paths were asked for.
     pub path: Vec<u8>,
+    /// As they were at one moment when the file matched. That of [`Column::Path`] is left empty.
+    pub cells: Box<[Cell]>,
+}
+
+impl Hit {
+    /// Its cells, with the path filled in.
+    pub fn into_row(mut self, columns: &[Column]) -> Box<[Cell]> {
+        if let Some((cell, _)) =
+            self.cells.iter_mut().zip(columns).find(|(_, column)| **column == Column::Path)
+        {
+            *cell = Cell::Text(self.path);
+        }
+        self.cells
+    }
 }
 
 pub struct Search {
@@ -100,6 +129,10 @@ pub struct Search {
     /// Until the first batch has been found.
     asks_leader: bool,
     matches: Option<Matches>,
+    /// If there are any, the index isn't asked.
+    candidates: Option<Candidates>,
+    /// It has no filter, and gives every name of each candidate.
+    every_name: bool,
     snapshots: Snapshots,
     /// Every match up to this one has been given, or is in `unspelled`.
     after: Ino,
@@ -126,16 +159,26 @@ impl Node {
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
         Search::new(Metered::new(&self.core), query, after)
     }
+
+    /// Every path from `top` to each of these files that the caller's `find -inum` would give, in order of inode.
+    pub fn paths_of(&self, mut inos: Vec<Ino>, top: Ino, caller: Caller) -> Search {
+        inos.retain(|ino| i64::try_from(ino.0).is_ok());
+        let search = self.search_after(Query { top, caller, ..Query::tags([]) }, Ino(0));
+        Search { candidates: Some(Candidates::listed(inos)), every_name: true, ..search }
+    }
 }
 
 impl Search {
     fn new(core: Metered, query: Query, after: Ino) -> Self {
+        let plan = Plan::new(&core.settings, &query.filter);
         Self {
-            plan: Plan::new(&core.settings, &query.filter),
             is_steady: query.top == Ino::ROOT
                 && query.under.is_none()
-                && query.filter.is_anchored()
-                && query.filter.is_exact(),
+                && plan.for_the_index().is_anchored()
+                && plan.is_exact(),
+            candidates: plan.needs_scan().then(Candidates::by_scan),
+            every_name: false,
+            plan,
             asks_leader: true,
             matches: None,
             snapshots: Snapshots::default(),
@@ -191,8 +234,11 @@ impl Search {
 
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
         match self.query.filter.conditions().len() {
-            0 => return Err(Error::Invalid("a search needs a tag")),
-            1..=MAX_QUERY_TAGS => {}
+            0 if !self.every_name => return Err(Error::Invalid("a search needs a tag")),
+            _ if self.query.columns.len() > MAX_QUERY_TAGS => {
+                return Err(Error::Invalid("a search has too many columns"));
+            }
+            0..=MAX_QUERY_TAGS => {}
             _ => return Err(Error::Invalid("a search has too many tags")),
         }
         self.given.as_ref().map_err(Error::clone)?;
@@ -220,7 +266,18 @@ impl Search {
     }
 
     async fn find_more(&mut self) -> Result<()> {
-        self.core.set_awaited(self.is_short() && self.query.filter.is_exact());
+        if self.sifter().needs_times() {
+            // Our own stamps on directories aren't laid over a view.
+            self.core.own.commit(&self.core).await?;
+        }
+        if let Some(candidates) = &mut self.candidates {
+            let next = candidates.next(&self.core, &self.query.filter, self.after, self.batch);
+            let (inos, progress) = Box::pin(next).await?;
+            let (all, sifted) = self.sifter().sift(&self.core, &inos).await?;
+            self.advance(all, &inos, sifted, progress);
+            return Ok(());
+        }
+        self.core.set_awaited(self.is_short() && self.plan.is_exact());
         self.plan.take_overrides(&self.core).await?;
         if self.asks_leader {
             let is_done = self.find_by_leader().await?;
@@ -291,8 +348,17 @@ impl Search {
     }
 
     fn sifter(&self) -> Sifter<'_> {
-        let Query { ref filter, top, under, paths, ref caller, .. } = self.query;
-        Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths }
+        let Query { ref filter, top, under, paths, ref columns, ref caller, .. } = self.query;
+        let is_tried = (self.plan.needs_trial() || !columns.is_empty()) && !self.every_name;
+        Sifter {
+            caller,
+            top,
+            under,
+            trial: is_tried.then_some(filter),
+            paths,
+            columns,
+            every_name: self.every_name,
+        }
     }
 
     /// Takes the hits among the first `sifted` of `inos`, and says whether that was all of those. Any further

@@ -21,17 +21,24 @@ use crate::Error;
 const MOST_DISPLACED: usize = 256 << 10;
 
 /// The batches of [`Node::search_after`](crate::Node::search_after), directly or through a mount.
-pub type Batches = Box<dyn Iterator<Item = io::Result<Vec<Hit>>>>;
+pub type Batches<T = Hit> = Box<dyn Iterator<Item = io::Result<Vec<T>>>>;
 
 pub struct Once {
     query: Query,
-    /// Whether each path must stand for the inode that came with it.
-    keeps_pairs: bool,
+    on_repeat: OnRepeat,
     /// The last hit of the main pass, until that is complete.
     after: Option<Ino>,
     left: Option<u64>,
     given: Given,
     displaced: BTreeSet<Ino>,
+}
+
+/// What becomes of a hit whose path has been given already.
+#[derive(PartialEq)]
+enum OnRepeat {
+    Skip,
+    Fail,
+    Give,
 }
 
 /// A pass that is under way. It may be dropped between two batches, and [`Once::next`] then begins another.
@@ -49,12 +56,17 @@ impl Once {
     /// For a caller that goes by the paths alone, or by the inodes if there are no paths.
     pub fn new(query: Query) -> Self {
         let (given, displaced) = Default::default();
-        Self { keeps_pairs: false, after: Some(Ino(0)), left: query.limit, query, given, displaced }
+        Self { on_repeat: OnRepeat::Skip, after: Some(Ino(0)), left: query.limit, query, given, displaced }
     }
 
     /// For one that goes by both. The search fails with [`Error::Overtaken`] rather than displace a file.
     pub fn in_pairs(query: Query) -> Self {
-        Self { keeps_pairs: true, ..Self::new(query) }
+        Self { on_repeat: OnRepeat::Fail, ..Self::new(query) }
+    }
+
+    /// For one that keeps the last hit for each path. A path comes again whenever it comes to stand for another file.
+    pub fn with_corrections(query: Query) -> Self {
+        Self { on_repeat: OnRepeat::Give, ..Self::new(query) }
     }
 
     /// The next hits, perhaps none, or `None` once the answer is complete. If a pass fails, it can be called again.
@@ -115,21 +127,27 @@ impl Once {
 
     /// Keeps the hits whose paths are new, as far as the limit allows.
     fn admit(&mut self, mut hits: Vec<Hit>) -> io::Result<Vec<Hit>> {
+        let room = self.left.map_or(usize::MAX, |left| left.try_into().unwrap_or(usize::MAX));
+        let mut new = 0;
         if self.query.paths {
             for hit in std::mem::take(&mut hits) {
-                match self.given.insert(&hit.path, hit.ino)? {
-                    None => hits.push(hit),
-                    Some(_) if self.keeps_pairs => {
-                        return Err(io::Error::new(io::ErrorKind::WouldBlock, Error::Overtaken));
-                    }
-                    Some(former) => _ = self.displaced.insert(former),
+                if new == room {
+                    break;
                 }
+                let former = self.given.insert(&hit.path, hit.ino)?;
+                if former.is_some() && self.on_repeat == OnRepeat::Fail {
+                    return Err(io::Error::new(io::ErrorKind::WouldBlock, Error::Overtaken));
+                } else if former.is_none() || self.on_repeat == OnRepeat::Give {
+                    hits.push(hit);
+                }
+                self.displaced.extend(former);
+                new += usize::from(former.is_none());
             }
+        } else {
+            hits.truncate(room);
+            new = hits.len();
         }
-        if let Some(left) = &mut self.left {
-            hits.truncate((*left).try_into().unwrap_or(usize::MAX));
-            *left -= hits.len() as u64;
-        }
+        self.left = self.left.map(|left| left - new as u64);
         Ok(hits)
     }
 }
@@ -153,7 +171,8 @@ mod tests {
             Ok(Box::new(std::iter::from_fn(move || {
                 let files = files.borrow();
                 let next = files.range(after.next()..).take(left.min(3));
-                let hits = Vec::from_iter(next.map(|(&ino, &name)| Hit { ino, path: vec![name] }));
+                let hits =
+                    Vec::from_iter(next.map(|(&ino, &name)| Hit { ino, path: vec![name], ..Hit::default() }));
                 (after, left) = (hits.last()?.ino, left - hits.len());
                 Some(Ok(hits))
             })))
@@ -167,6 +186,15 @@ mod tests {
         }
         names.sort_unstable();
         names
+    }
+
+    #[test]
+    fn a_correction_takes_no_place_within_the_limit() {
+        let hit = |ino, name| Hit { ino: Ino(ino), path: vec![name], ..Hit::default() };
+        let hits = vec![hit(1, 1), hit(2, 1), hit(3, 3), hit(4, 4)];
+        let mut once = Once::with_corrections(Query { limit: Some(2), ..Query::tags([]) });
+        let given = once.next(&mut Pass::default(), |_, _| Ok(Box::new(std::iter::once(Ok(hits.clone())))));
+        assert_eq!(given.unwrap().unwrap(), hits[..3]);
     }
 
     #[test]

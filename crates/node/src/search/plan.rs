@@ -33,7 +33,9 @@ type Overridden = (Condition, Overrides);
 type Overrides = Vec<(Ino, bool)>;
 
 pub struct Plan {
+    /// All that the index can answer.
     whole: Filter<Overridden>,
+    has_attributes: bool,
     has_overrides: bool,
     is_chosen: bool,
     /// Some of the whole's conjuncts, or none.
@@ -45,10 +47,19 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(settings: &Settings, filter: &Filter) -> Self {
+        let (has_attributes, filter) = (filter.comparisons().next().is_some(), filter.without_attributes());
         let whole = filter.clone().map(&mut |condition| (condition, Vec::new()));
         let tried = if filter.is_exact() { 0 } else { settings.search_tried_files };
         let lead = Filter::all([]);
-        Self { whole, has_overrides: false, is_chosen: tried == 0, lead, to_try: 0, next_time: tried }
+        Self {
+            whole,
+            has_attributes,
+            has_overrides: false,
+            is_chosen: tried == 0,
+            lead,
+            to_try: 0,
+            next_time: tried,
+        }
     }
 
     /// Takes in this node's uncommitted tags, the first time. That must be before the index is asked for anything.
@@ -108,7 +119,17 @@ impl Plan {
 
     /// Whether the index gives only candidates. With no anchor, that is any number that it doesn't rule out.
     pub fn needs_trial(&self) -> bool {
-        self.to_try > 0 || !self.whole.is_anchored()
+        self.to_try > 0 || !self.whole.is_anchored() || self.has_attributes
+    }
+
+    /// Whether the candidates come from a [scan](super::candidates), and the index isn't asked at all.
+    pub fn needs_scan(&self) -> bool {
+        self.has_attributes && !self.whole.is_anchored()
+    }
+
+    /// Whether the index finds the candidates by exact tags alone.
+    pub fn is_exact(&self) -> bool {
+        ranges(&self.whole).is_empty()
     }
 
     /// Counts candidates that have been dealt with, and says whether the index is to be asked anew.

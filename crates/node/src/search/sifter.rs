@@ -6,6 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
+use shoal_format::filter::{Attribute, Column};
 use shoal_format::lock::Trail;
 use shoal_format::wire::View;
 use shoal_format::{Filter, Ino, Malformed};
@@ -34,12 +35,28 @@ pub struct Sifter<'a> {
     /// The directory that is searched.
     pub top: Ino,
     pub under: Option<Ino>,
-    /// To be tried on the tags in the inode.
+    /// To be tried on each file. There is one if there are columns.
     pub trial: Option<&'a Filter>,
     pub paths: bool,
+    pub columns: &'a [Column],
+    /// Whether a file is a hit once for each of its names.
+    pub every_name: bool,
 }
 
-impl Sifter<'_> {
+impl<'a> Sifter<'a> {
+    /// For the files that the caller may know of, without their paths.
+    pub fn new(caller: &'a Caller, top: Ino) -> Self {
+        Self { caller, top, under: None, trial: None, paths: false, columns: &[], every_name: false }
+    }
+
+    /// A directory's time isn't all in its inode.
+    pub fn needs_times(&self) -> bool {
+        self.columns.contains(&Column::Attribute(Attribute::Mtime))
+            || self
+                .trial
+                .is_some_and(|filter| filter.comparisons().any(|it| it.attribute == Attribute::Mtime))
+    }
+
     /// Whether every file that the index gives is a hit.
     pub fn passes_all(&self) -> bool {
         self.caller.reads_everything
@@ -65,7 +82,7 @@ impl Sifter<'_> {
         core: &Metered,
         inos: &[Ino],
     ) -> Result<(Vec<Found>, usize)> {
-        assert!(self.trial.is_none() && inos.len() <= BATCH);
+        assert!(inos.len() <= BATCH);
         // Taken only now, so that it is no older than any commit of ours that the view has.
         let inodes = match start.overlay {
             _ if start.trails.is_empty() || !self.caller.covered.is_empty() => None,
@@ -125,7 +142,7 @@ async fn vouched(core: &Metered, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(F
         let (found, resolved) = resolve(core, inos, sifter).await?;
         let (mut found, astray) = sifter.caller.covered.vouch_for(found).await?;
         if sifter.needs_paths() && !sifter.paths {
-            found = Found::without_paths(&Vec::from_iter(found.hits.iter().map(|(ino, _)| *ino)));
+            found.forget_paths();
         }
         match astray {
             None => return Ok((found, resolved)),

@@ -61,7 +61,7 @@ impl Model {
         let searcher = Searcher { model: self, by, began, query };
         let (found, limit) = (hits.len() as u64, query.limit.unwrap_or(u64::MAX));
         ensure!(found <= limit && hits.is_sorted_by(|a, b| a.ino < b.ino), "{query:?} gave {hits:?}");
-        for Hit { ino, path } in hits {
+        for Hit { ino, path, .. } in hits {
             let path = String::from_utf8_lossy(path);
             let is_right = searcher.may_find(*ino, Some(&*path).filter(|_| query.paths));
             ensure!(is_right, "{query:?} gave {ino} as {path:?}, which was {:?}", searcher.versions(*ino));

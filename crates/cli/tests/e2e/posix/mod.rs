@@ -249,6 +249,12 @@ scenarios! {
         many_deep_trees_are_searched_a_few_at_a_time: "--nodes 2 --servers 1",
         a_path_that_is_too_deep_is_refused_only_to_those_who_would_be_given_it: "--nodes 2 --servers 1",
     }
+    attributes {
+        random_queries_and_their_tables_match_a_walk_under_churn_and_a_failover: "--nodes 3 --set page_bytes=256 \
+            --set rest_time=0s --set node_cache_bytes=0 --set search_tried_files=4 --set merge_delay=20ms",
+        a_directory_that_nodes_share_has_the_time_that_stat_gives: "--nodes 2 --servers 1 --set busy_time=1h \
+            --set commit_interval=1h --set lock_idle_time=1h",
+    }
     queries {
         random_queries_match_a_walk_while_the_index_is_compacted: "--nodes 3 --servers 1 --set page_bytes=256 \
             --set list_entries=8 --set compact_fan_in=2 --set compact_delay=10ms --set compact_slice_entries=200 \

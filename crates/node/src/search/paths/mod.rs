@@ -6,23 +6,23 @@
 //!
 //! Memory is bounded whatever the shape of the tree. Directories are loaded ahead, mostly from the leader, only
 //! up to [`MAX_LOADED`]; any others are read one by one and not kept. No path is kept whole, and a batch
-//! ends early once its directories take [`MAX_DIRECTORY_BYTES`]. It also ends early, with the hits that it has, if its view does.
+//! ends early once its names and rows take [`MAX_DIRECTORY_BYTES`]. It also ends early, with the hits that it has, if its view does.
 
-use std::collections::BTreeSet;
+mod links;
+mod trial;
 
 use foldhash::fast::FixedState;
 use shoal_disk::Error::Mismatch;
-use shoal_format::inode::{FileType, Head, Inode};
-use shoal_format::key::range;
+use shoal_format::inode::{Head, Inode};
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::lock::Trail;
 use shoal_format::pieces::{self, PIECE_BYTES};
-use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Matching, Reply, View};
-use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag, TreeVersion};
+use shoal_format::{Ino, Key, KeyRange, TreeVersion};
 use shoal_tree::{Detail, Layers};
 use smallvec::SmallVec;
 
+use self::trial::Facts;
 use super::found::{Found, PathId};
 use super::metered::Metered;
 use super::sifter::Sifter;
@@ -34,11 +34,6 @@ const MAX_LOADED: usize = 32 << 10;
 const MAX_DIRECTORY_BYTES: usize = 4 << 20;
 /// Each may take 64 KiB.
 const ACLS_AT_ONCE: usize = 64;
-/// Of those that didn't fit their inodes. Each may take 1 KiB.
-const TAGS_AT_ONCE: usize = 1024;
-/// A file's names that are tried together, and the most directories that are loaded for them beyond [`MAX_LOADED`].
-const LINKS_AT_ONCE: usize = 256;
-const MAX_ABOVE_LINKS: usize = 4 << 10;
 /// The most looks into runs for one read. Under a backlog each key may be in thousands.
 const MAX_LOOKS: usize = 128 << 10;
 
@@ -78,7 +73,7 @@ impl Rights {
 impl Known {
     pub fn decode(value: Option<&[u8]>, caller: &Caller, is_tried: bool) -> Result<Option<Self>> {
         let Some(value) = value else { return Ok(None) };
-        let Head { file_type, nlink, parent, name, .. } = Head::decode(value)?;
+        let head @ Head { nlink, parent, name, .. } = Head::decode(value)?;
         let is_judged = !caller.reads_everything;
         let whole = (is_judged || is_tried).then(|| Inode::decode(value).map(Box::new)).transpose()?;
         let rights = match whole.as_ref().filter(|_| is_judged) {
@@ -91,7 +86,7 @@ impl Known {
         Ok((nlink > 0).then(|| Self {
             parent,
             name: Name::from_slice(name),
-            has_other_names: nlink > 1 && file_type != FileType::Directory,
+            has_other_names: head.has_other_names(),
             rights,
             whole: whole.filter(|_| is_tried || rights.is_none()),
         }))
@@ -104,6 +99,10 @@ impl Known {
     fn rights(&self) -> Rights {
         self.rights.expect("an inode is judged as it is loaded")
     }
+}
+
+fn detail(is_tried: bool) -> Detail {
+    if is_tried { Detail::Whole } else { Detail::Outline }
 }
 
 /// How the caller gets from the top into a directory.
@@ -141,10 +140,11 @@ impl<'a> Batch<'a> {
         self.view = Some(view);
         let missing = inos.iter().zip(trails).filter(|(ino, _)| !self.inodes.contains_key(ino));
         let (keys, trails): (Vec<_>, Vec<_>) = missing.map(|(ino, trail)| (Key::inode(*ino), trail)).unzip();
+        let is_tried = self.sifter.trial.is_some();
         for (key, value) in
-            keys.iter().zip(shoal_tree::follow(&self.core.volume, &keys, &trails, Detail::Outline).await?)
+            keys.iter().zip(shoal_tree::follow(&self.core.volume, &keys, &trails, detail(is_tried)).await?)
         {
-            let known = Known::decode(value.as_deref(), self.sifter.caller, false)?;
+            let known = Known::decode(value.as_deref(), self.sifter.caller, is_tried)?;
             self.inodes.insert(key.ino, known);
         }
         Ok(())
@@ -174,18 +174,21 @@ impl<'a> Batch<'a> {
 
     /// Adds the hits among `inos`, which are loaded, and counts the files that it is done with.
     async fn go_through(&mut self, inos: &[Ino], resolved: &mut usize) -> Result<()> {
-        let mut directory_bytes = 0;
+        let mut bytes = 0;
         while *resolved < inos.len() {
             let rest = &inos[*resolved..];
-            let verdicts = match self.sifter.trial {
-                Some(filter) => self.try_on(filter, rest).await?,
-                None => vec![true; rest.len()],
+            let tried = match self.sifter.trial {
+                Some(filter) => Some(Box::pin(self.try_on(filter, rest)).await?),
+                None => None,
             };
-            for (&ino, passes) in rest.iter().zip(verdicts) {
-                if directory_bytes >= MAX_DIRECTORY_BYTES {
+            for (place, &ino) in rest[..tried.as_ref().map_or(rest.len(), Vec::len)].iter().enumerate() {
+                let facts = tried.as_ref().and_then(|tried| tried[place].as_ref());
+                if bytes >= MAX_DIRECTORY_BYTES {
                     return Ok(());
-                } else if passes {
-                    directory_bytes += self.reach(ino).await?;
+                } else if tried.is_none() || facts.is_some() {
+                    let before = self.size();
+                    self.reach(ino, facts).await.inspect_err(|_| self.found.keep_hits_before(ino))?;
+                    bytes += self.size().saturating_sub(before);
                 }
                 *resolved += 1;
             }
@@ -193,74 +196,60 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    /// Adds a hit if the caller can get to the file. Gives the memory that its directories took.
-    async fn reach(&mut self, ino: Ino) -> Result<usize> {
-        let Sifter { caller, top, under, .. } = *self.sifter;
-        let Some(file) = self.inodes[&ino].as_ref().filter(|file| file.rights().read) else { return Ok(0) };
+    /// Adds a hit if the caller can get to the file, and its names are as the filter asks.
+    async fn reach(&mut self, ino: Ino, facts: Option<&Facts>) -> Result<()> {
+        let Sifter { caller, top, under, trial, .. } = *self.sifter;
+        let Some(file) = self.inodes[&ino].as_ref().filter(|file| self.may_be_hit(file)) else {
+            return Ok(());
+        };
+        let mut link = (file.parent, Name::from_slice(&file.name));
+        let holds = |(facts, filter): (&Facts, _)| {
+            facts.verdict(filter, |it| Some(it.matches(&link.1))) == Some(true)
+        };
+        if file.has_other_names && self.sifter.every_name {
+            return Box::pin(self.add_every_name(ino, link)).await;
+        } else if file.has_other_names {
+            let Some(chosen) = Box::pin(self.choose_name(ino, link, facts)).await? else { return Ok(()) };
+            link = chosen;
+        } else if !facts.zip(trial).is_none_or(holds) {
+            return Ok(());
+        }
         if ino == top || ino == Ino::ROOT {
             // No directory is beneath itself. But the root has no other from which it could be found.
-            if top == Ino::ROOT && under.is_none() {
-                self.add_hit(ino, PathId::EMPTY, b".");
-            }
-            return Ok(0);
+            let is_found = ino == top && (top == Ino::ROOT || self.sifter.every_name) && under.is_none();
+            let way = Way { path: PathId::EMPTY, depth: 0, is_under: true };
+            return if is_found { self.add_hit(ino, way, b".", facts) } else { Ok(()) };
         }
-        let (parent, has_other_names) = (file.parent, file.has_other_names);
-        let mut name = Name::from_slice(&file.name);
-        let before = self.size();
-        let mut way = match self.ways.get(&parent) {
+        let (parent, name) = link;
+        let way = match self.ways.get(&parent) {
             _ if caller.covered.is_known(parent, &name, ino) => None,
             Some(way) => *way,
             None => self.climb(parent).await?,
         };
-        if has_other_names && !way.is_some_and(|way| way.is_under) {
-            let other = self.other_name(ino).await?;
-            (way, name) = other.map_or((None, name), |(way, name)| (Some(way), name));
-        }
-        let directory_bytes = self.size().saturating_sub(before);
-        match way.filter(|way| way.is_under) {
-            Some(way) if self.sifter.needs_paths() && way.depth > MAX_SEARCH_DEPTH => {
-                return Err(Error::TooDeep(ino));
-            }
-            Some(way) => self.add_hit(ino, way.path, &name),
-            None => {}
-        }
-        Ok(directory_bytes)
+        way.filter(|way| way.is_under).map_or(Ok(()), |way| self.add_hit(ino, way, &name, facts))
     }
 
-    fn add_hit(&mut self, ino: Ino, dir: PathId, name: &[u8]) {
-        let path = if self.sifter.needs_paths() { self.found.join(dir, name, ino) } else { PathId::EMPTY };
+    /// Anybody who can list a file's directory can see its names and attributes. Only its tags may be hidden.
+    fn may_be_hit(&self, file: &Known) -> bool {
+        file.rights().read || self.sifter.trial.is_some() || self.sifter.every_name
+    }
+
+    fn add_hit(&mut self, ino: Ino, way: Way, name: &[u8], facts: Option<&Facts>) -> Result<()> {
+        let path = match self.sifter.needs_paths() {
+            true if way.depth > MAX_SEARCH_DEPTH => return Err(Error::TooDeep(ino)),
+            true => self.found.join(way.path, name, ino),
+            false => PathId::EMPTY,
+        };
         self.found.hits.push_back((ino, path));
+        if let Some(facts) = facts.filter(|_| !self.sifter.columns.is_empty()) {
+            self.found.add_row(self.sifter.columns.iter().map(|column| facts.cell(column, name)).collect());
+        }
+        Ok(())
     }
 
-    /// The memory that ways and names take.
+    /// The memory that ways, names and rows take.
     fn size(&self) -> usize {
         self.ways.len() * size_of::<(Ino, Option<Way>)>() + self.found.size()
-    }
-
-    /// For each of the first of `inos`, which are loaded, whether the filter holds for its tags. Only a regular file
-    /// passes with none of the filter's keys, or `not` would find every directory.
-    async fn try_on(&mut self, filter: &Filter, inos: &[Ino]) -> Result<Vec<bool>> {
-        let names: BTreeSet<_> =
-            filter.conditions().iter().map(|condition| [XATTR_PREFIX, condition.key()].concat()).collect();
-        let has_spilled = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(Known::has_spilled);
-        let too_many = inos.iter().filter(has_spilled).nth(TAGS_AT_ONCE / names.len());
-        let inos = too_many.map_or(inos, |first| &inos[..inos.partition_point(|ino| ino < first)]);
-        let keys: Vec<_> = inos
-            .iter()
-            .filter(has_spilled)
-            .flat_map(|&ino| names.iter().map(move |name| Key::xattr(ino, name)))
-            .collect();
-        let values = self.get(keys.clone(), &Seen::default(), Detail::Whole).await?;
-        let passes = |ino: &Ino| {
-            let Some(Known { whole: Some(inode), .. }) = &self.inodes[ino] else { return false };
-            let value = |name: &Vec<u8>| {
-                let spilled = || values[keys.binary_search(&Key::xattr(*ino, name)).ok()?].1.as_deref();
-                Tag::of_xattr(name, inode.xattrs.get(name).or_else(spilled)?)?.ok()
-            };
-            let tags: Vec<Tag> = names.iter().filter_map(value).collect();
-            filter.accepts(&tags) && (inode.file_type == FileType::Regular || !tags.is_empty())
-        };
-        Ok(inos.iter().map(passes).collect())
     }
 
     /// Goes up from `dir` to the top, or to a directory whose way is known, and notes the ways of those between.
@@ -319,48 +308,6 @@ impl<'a> Batch<'a> {
             }
         }
         Ok(way)
-    }
-
-    /// A name by which a file is a hit, if its first name isn't one, and the way to that name's directory.
-    async fn other_name(&mut self, ino: Ino) -> Result<Option<(Way, Name)>> {
-        let (size, names) = (self.size(), self.found.name_count());
-        let mut keys = range::kind(ino, Kind::Link);
-        let layers = self.locate(vec![keys.clone()]).await?;
-        while !keys.is_empty() {
-            let (covered, links) = match layers.scan(&self.core.volume, &keys, &keys.end, LINKS_AT_ONCE).await
-            {
-                Ok(scanned) => scanned,
-                Err(error) => {
-                    self.failed = Some((layers, vec![keys.start]));
-                    return Err(error.into());
-                }
-            };
-            let mut links = links.iter().map(|(link, _)| link.as_link()).collect::<Result<Vec<_>, _>>()?;
-            links.retain(|(parent, name)| !self.sifter.caller.covered.is_known(*parent, name, ino));
-            // One by one, their directories could take longer than a view lasts.
-            let unknown = links.iter().map(|(dir, _)| *dir).filter(|dir| !self.ways.contains_key(dir));
-            let borrowed = self.load_outlines(unknown.collect(), self.inodes.len() + MAX_ABOVE_LINKS).await?;
-            let mut other = None;
-            for (parent, name) in links {
-                if let Some(way) = self.climb(parent).await?.filter(|way| way.is_under) {
-                    other = Some((way, Name::from_slice(name)));
-                    break;
-                }
-                // A file may have thousands of names, each deep in a tree of its own.
-                if self.size() > size + MAX_DIRECTORY_BYTES {
-                    self.ways.clear();
-                    self.found.keep_names(names);
-                }
-            }
-            if self.inodes.len() > MAX_LOADED {
-                borrowed.iter().for_each(|dir| drop(self.inodes.remove(dir)));
-            }
-            if other.is_some() {
-                return Ok(other);
-            }
-            keys.start = covered.end;
-        }
-        Ok(None)
     }
 
     /// Loads all of `level`, and as many levels above it as there is room for.
@@ -427,8 +374,7 @@ impl<'a> Batch<'a> {
     async fn load(&mut self, inos: &[Ino], dirs: &Seen, is_tried: bool) -> Result<()> {
         let caller = self.sifter.caller;
         let missing = inos.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
-        let detail = if is_tried { Detail::Whole } else { Detail::Outline };
-        for (ino, value) in self.get(missing.collect(), dirs, detail).await? {
+        for (ino, value) in self.get(missing.collect(), dirs, detail(is_tried)).await? {
             self.inodes.insert(ino, Known::decode(value.as_deref(), caller, is_tried)?);
         }
         if !caller.reads_everything {
