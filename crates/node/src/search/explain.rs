@@ -14,10 +14,12 @@ use super::{Batches, Count, Hit, Query};
 /// How long an explanation may keep somebody waiting who didn't ask for one.
 pub const EXPLAINING: Duration = Duration::from_secs(2);
 
+type Counted = io::Result<Batches<Count>>;
+
 /// The caller's way to ask.
 pub struct Explainer<'a> {
     pub search: &'a dyn Fn(Query) -> io::Result<Batches>,
-    pub counts: &'a dyn Fn(Option<&[u8]>) -> io::Result<Batches<Count>>,
+    pub counts: &'a dyn Fn(Option<&[u8]>) -> Counted,
     pub has_time: &'a dyn Fn() -> bool,
     pub under: Option<Ino>,
 }
