@@ -20,11 +20,13 @@ use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
 use crate::record::{Commit, Refusal};
 use crate::reservation::{Progress, Written};
 use crate::shard::{self, Shard, TreeUpdate};
+use crate::snapshot::{self, Snapshot};
 use crate::spread::LockMap;
 use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
 use crate::{
-    CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, TreeVersion, VolumeId,
+    CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, SnapshotId, Tag, Term, TreeVersion,
+    VolumeId,
 };
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
@@ -305,6 +307,10 @@ pub enum Notice {
     Wanted(Use),
     /// A question, for the same nodes. One heeds it if it would heed a [`Notice::Size`].
     Growing,
+    /// A snapshot is about to be made. Every node commits, and then answers. If it `is_binding`, a silent one that may have changes is fenced.
+    Commit { is_binding: bool },
+    /// A snapshot has been made or deleted. For every node.
+    Snapshots { newest: Option<SnapshotId> },
 }
 
 /// A file can't have both at once.
@@ -316,7 +322,10 @@ pub enum Use {
 
 impl Notice {
     pub fn is_for_all(&self) -> bool {
-        matches!(self, Notice::Owner | Notice::Moved | Notice::Lost)
+        matches!(
+            self,
+            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots { .. }
+        )
     }
 }
 
@@ -464,6 +473,8 @@ pub enum Call {
     FreeSpace { bytes: u64 },
     /// These items have been shortened, and that is committed. [`Reply::Keys`] of the next.
     LongItems { done: Vec<Key> },
+    /// [`Reply::SnapshotList`].
+    ManageSnapshots(snapshot::Request),
 }
 
 impl Call {
@@ -588,6 +599,8 @@ pub enum Reply {
     /// One for each file. It is 0 if that is gone, or can't be read.
     Sizes(Vec<u64>),
     Keys(Vec<Key>),
+    /// Oldest first.
+    SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
 }
 
 impl Reply {
@@ -681,6 +694,7 @@ pub struct News {
     pub is_read_only: bool,
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
+    pub newest_snapshot: Option<SnapshotId>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -10,6 +10,8 @@ use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Several heartbeats at the usual settings. A paused node stays connected, so that tells nothing.
 const SILENCE_S: f64 = 1.5;
+/// By default a node has been fenced by then, unless its warden is late.
+const LINGERING_S: f64 = 65.0;
 
 /// Those that a line about damage names. `shoal give-up --dry-run` has them all.
 const INODE_RANGES: usize = 4;
@@ -93,7 +95,15 @@ pub fn members(status: &Status) -> String {
 pub fn volume(status: &Status) -> String {
     let [inodes, tags] = [status.inodes, status.tags].map(|number| count(number as f64));
     let [used, total] = [status.total_bytes.saturating_sub(status.free_bytes), status.total_bytes].map(bytes);
-    format!("{inodes} inodes, {tags} tags; {used} used of {total}, {:.0}% free", 100.0 * free_share(status))
+    let snapshots = match (status.snapshots, bytes(status.snapshot_bytes)) {
+        (0, _) => String::new(),
+        (1, held) => format!("; a snapshot holds {held}"),
+        (count, held) => format!("; {count} snapshots hold {held}"),
+    };
+    format!(
+        "{inodes} inodes, {tags} tags; {used} used of {total}, {:.0}% free{snapshots}",
+        100.0 * free_share(status)
+    )
 }
 
 fn free_share(status: &Status) -> f64 {
@@ -124,6 +134,12 @@ pub fn troubles(status: &Status) -> Vec<String> {
     if status.recovering {
         all.push("no lock is granted until every member has come back, or is fenced".into());
     }
+    let lingering =
+        status.members.iter().filter(|it| State::of(it) == State::Silent && it.silent_s > LINGERING_S);
+    all.extend(lingering.map(|member| {
+        let (name, silent) = (name(&member.name), time(member.silent_s));
+        format!("{name} has been silent for {silent}, and keeps its locks; let it run, or use `shoal evict`")
+    }));
     all.extend(silent_disks(status));
     if status.backlog.refuses_searches {
         all.push("searches are refused until compaction catches up".into());

@@ -135,3 +135,13 @@ fn an_empty_answer_explains_itself_on_a_terminal_and_tells_nothing_hidden() {
     cluster.ok("rm D/mnt/0/shut/c");
     assert_eq!(probes.map(|probe| said(AS_NOBODY, probe)), user);
 }
+
+#[test]
+fn a_snapshot_is_searched_by_its_own_attributes_and_inode_numbers() {
+    let cluster = Scratch::up("--servers 1");
+    cluster.ok("cd D/mnt/0; mkdir d; echo old > d/a; shoal snapshot create . noon; rm d/a");
+    let (old, inode) = ("D/mnt/0/.snapshots/noon", cluster.json("stat -c %i D/mnt/0/.snapshots/noon/d/a"));
+    let rows = cluster.ok(&format!("shoal search {old}/d @size=4 --columns path,@inode"));
+    assert_eq!(rows, format!("path,@inode\na,{inode}\n"));
+    assert_eq!(cluster.ok(&format!("shoal paths {old} {inode}; shoal paths D/mnt/0 {inode}")), "d/a\n");
+}

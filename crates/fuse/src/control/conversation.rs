@@ -14,6 +14,7 @@ use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 use super::seats::{Seat, Seats};
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, wrap};
 use crate::owners::Asker;
+use crate::snapshots::{Prefix, split_top};
 
 /// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -57,12 +58,15 @@ fn frame(told: Result<Told, Error>) -> (Bytes, bool) {
 }
 
 /// The next hits. A step that finds none isn't reported: that would tell the caller of matches which it may not know of.
-async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)>, Error> {
+async fn next_hits(env: Env, mut search: Search, prefix: Prefix) -> Result<Option<(Told, Search)>, Error> {
     loop {
         let lane = Lane::Query { is_long: !search.is_awaited() };
         let stepping = env.start(lane, async move {
-            let told = search.step().await?.filter(|hits| !hits.is_empty()).map(Told::hits);
-            Ok::<_, Error>((told, search))
+            let mut hits = search.step().await?.filter(|hits| !hits.is_empty());
+            for hit in hits.iter_mut().flatten() {
+                hit.ino = prefix.join(hit.ino)?;
+            }
+            Ok::<_, Error>((hits.map(Told::hits), search))
         });
         match stepping.await? {
             (Some(told), search) => return Ok(Some((told, search))),
@@ -74,9 +78,14 @@ async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)
 }
 
 impl super::Search {
-    fn begin(self, node: &Node, columns: Vec<Column>, top: Ino, caller: Caller) -> Search {
+    fn begin(self, node: &Node, columns: Vec<Column>, top: Ino, caller: Caller) -> Result<Search, Error> {
         let Self { filter, under, paths, limit, after } = self;
-        node.search_after(Query { filter, top, under, paths, columns, limit, caller }, after)
+        let (prefix, top) = split_top(top)?;
+        let under = under.map(|under| prefix.strip(under)).transpose()?;
+        Ok(node.search_after(
+            Query { filter, top, under, paths, columns, limit, caller },
+            Prefix::split(after).1,
+        ))
     }
 }
 
@@ -190,22 +199,28 @@ impl Conversation {
         let caller = caller(node, asker, (device, top), seat);
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
-            Ask::Search(search) => self.give_hits(node, search.begin(node, Vec::new(), top, caller.await?)),
+            Ask::Search(search) => {
+                self.give_hits(node, top, search.begin(node, Vec::new(), top, caller.await?)?)
+            }
             Ask::Table(search, columns) => {
-                self.give_hits(node, search.begin(node, columns, top, caller.await?))
+                self.give_hits(node, top, search.begin(node, columns, top, caller.await?)?)
             }
             Ask::Paths(inos) if inos.len() > MAX_PATHS => return Err(Error::Invalid("too many inodes")),
-            Ask::Paths(inos) => self.give_hits(node, node.paths_of(inos, top, caller.await?)),
+            Ask::Paths(inos) => {
+                let (prefix, own_top) = split_top(top)?;
+                let inos = inos.into_iter().filter_map(|ino| prefix.strip(ino).ok()).collect();
+                self.give_hits(node, top, node.paths_of(inos, own_top, caller.await?));
+            }
             Ask::Retag { retag, paths } => {
                 if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), seats.take(asker)?, top, paths, retag, by);
+                let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retag, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
-                let counts = node.counts(key.as_deref(), top, caller.await?);
+                let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });
@@ -215,9 +230,9 @@ impl Conversation {
         Ok(())
     }
 
-    fn give_hits(&mut self, node: &Node, search: Search) {
-        let env = node.env().clone();
-        let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
+    fn give_hits(&mut self, node: &Node, top: Ino, search: Search) {
+        let (env, (prefix, _)) = (node.env().clone(), Prefix::split(top));
+        let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search, prefix));
         self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
     }
 

@@ -104,17 +104,19 @@ pub struct Hit {
     pub ino: Ino,
     /// From the directory that was searched, with no leading slash. Empty unless paths were asked for.
     pub path: Vec<u8>,
-    /// As they were at one moment when the file matched. That of [`Column::Path`] is left empty.
+    /// As they were at one moment when the file matched. [`Hit::into_row`] completes them.
     pub cells: Box<[Cell]>,
 }
 
 impl Hit {
-    /// Its cells, with the path filled in.
+    /// Its cells, with the path and the inode number filled in.
     pub fn into_row(mut self, columns: &[Column]) -> Box<[Cell]> {
-        if let Some((cell, _)) =
-            self.cells.iter_mut().zip(columns).find(|(_, column)| **column == Column::Path)
-        {
-            *cell = Cell::Text(self.path);
+        for (cell, column) in self.cells.iter_mut().zip(columns) {
+            match column {
+                Column::Path => *cell = Cell::Text(std::mem::take(&mut self.path)),
+                Column::Inode => *cell = Cell::Number(self.ino.0),
+                Column::Attribute(_) | Column::Tag(_) => {}
+            }
         }
         self.cells
     }

@@ -99,6 +99,14 @@ scenarios! {
         a_name_comes_back_however_late_an_unseen_caller_drops_it: "--nodes 2 --servers 1",
         deep_moves_make_no_loop: "--nodes 2 --servers 1",
     }
+    snapshots {
+        a_deleted_tree_is_browsed_searched_and_restored_on_another_node: "--nodes 2",
+        it_holds_what_no_node_had_synced_and_a_renamed_file_once: "--nodes 2 --servers 1 --set commit_interval=1h",
+        nothing_changes_it_and_it_has_the_permissions_of_its_time: "--nodes 2 --servers 1",
+        held_space_shows_and_a_full_volume_goes_on_once_one_is_deleted: "--nodes 2 --servers 1 --size 64MiB",
+        a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
+        a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",
@@ -164,6 +172,8 @@ scenarios! {
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
+        only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
+        a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
         asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
         one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
         two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",
@@ -229,7 +239,7 @@ scenarios! {
         a_stranger_at_a_wardens_port_gets_no_word_and_no_priority: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_read_at_the_end_of_an_endless_file_holds_up_nobody: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         an_unseen_caller_that_is_long_done_holds_up_nobody: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
-        an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=3s --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_gives_a_dead_mount_no_false_end_though_its_warden_is_killed_too: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",

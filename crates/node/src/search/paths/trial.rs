@@ -50,8 +50,7 @@ impl Facts {
 
     pub fn cell(&self, column: &Column, name: &[u8]) -> Cell {
         match column {
-            Column::Path => Cell::Missing,
-            Column::Inode => Cell::Number(self.ino.0),
+            Column::Path | Column::Inode => Cell::Missing,
             Column::Attribute(Attribute::Size) => Cell::Number(self.stat.size),
             Column::Attribute(Attribute::Uid) => Cell::Number(self.stat.uid.into()),
             Column::Attribute(Attribute::Mtime) => self.stat.mtime.map_or(Cell::Missing, Cell::Time),
