@@ -28,6 +28,11 @@ fn tables() {
 }
 
 #[test]
+fn import() {
+    run("import", NO_TIMED_COMMITS);
+}
+
+#[test]
 fn processes() {
     run("processes", NO_TIMED_COMMITS);
 }

@@ -41,7 +41,8 @@ enum Ask {
     Status,
     /// Each path ends in NUL.
     Retag {
-        retag: Retag,
+        /// One for all paths, or one for each.
+        retags: Vec<Retag>,
         paths: Bytes,
     },
     /// Also for any search by attributes. A mount that is older than those would take them for tags, but refuses this.
