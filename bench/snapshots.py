@@ -38,7 +38,7 @@ def use(files: int, nodes: int) -> None:
         "cp -a them": "cp -a $0/small $1/copy$$",
         "the same under `shoal run`": f"{SHOAL} run -- cp -a $0/small $1/copy$$",
         "search for 100 paths": f"{SHOAL} search $0 'instrument=*' --limit 100",
-        "search for all paths": f"{SHOAL} search $0 'survey=*'",
+        "search for a million": f"{SHOAL} search $0 'instrument=*' --limit 1000000",
     }.items():
         live, then = timed("sh", "-c", script, "D/mnt/1", "D/mnt/1"), timed("sh", "-c", script, "D/mnt/2/.snapshots/0", "D/mnt/2")
         print(f"{what}: live {live:.3f} s, in a snapshot {then:.3f} s")
