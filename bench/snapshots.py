@@ -46,20 +46,26 @@ def use(files: int, nodes: int) -> None:
     spread("delete, newest first", [timed(SHOAL, "snapshot", "delete", "D/mnt/0", number) for number in range(99, -1, -1)])
 
 
-def job(snapshots: int, nodes: int, secs: int) -> None:
+def job(snapshots: int, nodes: int, secs: int, via: str) -> None:
     """So many exist from the start. Once a second the oldest is replaced, which is far more than any schedule asks."""
     timed(SHOAL, "up", "--dir", "D", "--nodes", nodes)
     for number in range(snapshots):
         timed(SHOAL, "snapshot", "create", "D/mnt/0", number)
     timed(SHOAL, "down", "--dir", "D")
-    command = [SHOAL, "bench", "ingest", "--dir", "D", "--nodes", str(nodes), "--secs", str(secs), "--via", "preload", "--json"]
+    command = [SHOAL, "bench", "ingest", "--dir", "D", "--nodes", str(nodes), "--secs", str(secs), "--via", via, "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as ingest:
         creates, end = [], time.monotonic() + secs
         time.sleep(3)
-        while snapshots and time.monotonic() < end - 1:
-            creates.append(timed(SHOAL, "snapshot", "create", "D/mnt/0", snapshots + len(creates)))
-            timed(SHOAL, "snapshot", "delete", "D/mnt/0", len(creates) - 1)
+        os.mkdir("own")
+        timed(SHOAL, "mount", "--config", "D/shoal.toml", "--background", "own")
+        while snapshots and time.monotonic() < end - 3:
+            creates.append(timed(SHOAL, "snapshot", "create", "own", snapshots + len(creates)))
+            timed(SHOAL, "snapshot", "delete", "own", len(creates) - 1)
             time.sleep(1)
+        if creates:
+            newest = f"own/.snapshots/{snapshots + len(creates) - 1}"
+            spread("search in the newest", [timed(SHOAL, "search", newest, "cast=*", "--limit", 100) for _ in range(3)])
+        timed("umount", "own")
         report = json.loads(ingest.communicate()[0].splitlines()[-1])
     if creates:
         spread("create", creates)
@@ -70,13 +76,17 @@ def job(snapshots: int, nodes: int, secs: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("what", choices=["use", "job"])
+    parser.add_argument("--via", default="library")
     for name, default in {"files": 1_000_000, "snapshots": 100, "nodes": 8, "secs": 20}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     given = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         try:
-            use(given.files, given.nodes) if given.what == "use" else job(given.snapshots, given.nodes, given.secs)
+            if given.what == "use":
+                use(given.files, given.nodes)
+            else:
+                job(given.snapshots, given.nodes, given.secs, given.via)
         finally:
             subprocess.run([SHOAL, "down", "--dir", "D"], check=False, capture_output=True)
 

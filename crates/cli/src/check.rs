@@ -63,7 +63,7 @@ fn describe(report: &Report) -> Result<String> {
         [report.data_bytes, report.metadata_bytes, report.index_bytes].map(ByteSize);
     writeln!(text, "{data} of data, {metadata} of metadata, {index} of index")?;
     if report.snapshots > 0 {
-        writeln!(text, "{} snapshots, which hold {}", report.snapshots, ByteSize(report.snapshot_bytes))?;
+        writeln!(text, "{} held by snapshots", ByteSize(report.snapshot_bytes))?;
     }
     if report.is_clean() {
         text.push_str("The volume is clean.\n");
