@@ -47,8 +47,8 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Change, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions, Place,
-    Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
+    Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions,
+    Place, Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
     WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation, Side, Using};
@@ -56,7 +56,8 @@ pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
 pub use crate::search::{
-    Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
+    Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
+    Search, Witness,
 };
 pub use crate::snapshots::is_reserved;
 use crate::state::{Core, Ending};
