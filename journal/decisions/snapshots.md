@@ -47,6 +47,9 @@ stop snapshots for a minute. So it is fenced, as for any reader of its files, bu
   Found by reading. Now each such page has space set aside while there are snapshots, and older pages are taken back at each new one. The price is `SIGBUS` on a full volume, even for a load, through `O_RDWR`.
 - A view of a deleted snapshot failed with the error for a deleted file. A search took that for a directory that had gone, and called the volume malformed. The check of the promises found it, four times in its first run.
   Three more violations in that run were a mistake in my new rule for reads that a deletion overtakes.
+- **A snapshot is not of one instant,** though the manual first said so. Each node commits at its own. An independent check copied a file on one node and then deleted it on another, while `create` waited for a third, and the snapshot had neither.
+  With no slow node, 2 of 12 snapshots had two counters in a state that never existed. It is the state that a crash would leave, and the manual now says that. A barrier would close most of it: a node that has committed
+  holds new changes, and ends its rings' leases, until the image is taken. That stalls every writer for as long as the slowest node takes, so it needs a bound, and it can't hold stores to mapped pages. It isn't built.
 - My first four versions of the test of a full volume didn't reliably use up the reserve. It now asserts that it has.
 
 ## Planted bugs
