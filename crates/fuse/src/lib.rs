@@ -2,7 +2,7 @@
 //!
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
-//! The kernel checks permissions, and asks for names and attributes each time that it needs them.
+//! The kernel checks permissions, and asks for names and attributes each time that it needs them, but for those that it is lent (`mounted/lending.rs`).
 //! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
 //! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
 
@@ -18,6 +18,7 @@ mod clearers;
 mod control;
 mod convert;
 mod credentials;
+mod deadline;
 mod droppers;
 mod endless;
 mod entrance;
@@ -38,6 +39,7 @@ mod locks;
 mod losses;
 mod marks;
 mod measuring;
+mod memo;
 mod mount_table;
 mod mounted;
 mod moves;
@@ -91,7 +93,7 @@ use shoal_node::Node;
 use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
-pub use crate::control::{counts, query, query_after, retag, search, status};
+pub use crate::control::{counts, paths_of, query, query_after, retag, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
