@@ -7,7 +7,8 @@
 //!
 //! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
 //!
-//! A caller decides how much work a search is. So all of that is done in the caller's task, and none under the node's mutex.
+//! A caller decides how much work a search is. So none of that is done under the node's mutex, and all in the caller's task
+//! but for an exact search's first hits.
 
 mod candidates;
 mod connections;
