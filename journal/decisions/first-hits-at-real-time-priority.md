@@ -38,6 +38,9 @@ Round trips fell too, probably because a caller that lost its processor between 
 **Inheritance may cost throughput:** it was lower in all three pairs, by 15%, 1% and 3%. Paced sync p99 was 8 to 13% higher. We kept it because it is what brings the median run under the limit. Longer runs should settle that.
 **The targets are missed:** one unpaced run of three was over 100 ms, and the paced ones are far from 20. Mounts, and nodes that may not have priority, weren't timed. Every node now has one more thread.
 
+**The simulation doesn't change threads for first hits,** since nothing waits for a processor there. It did at first, and its tests of searches passed. But the extra task gave every seed another history,
+and the snapshots' seeds then lost changes in only 3 of 120, where their test demands that six get there. No promise was broken. So only tests on real processes cover the copy.
+
 ## What is left, none of it built
 
 - The caller still waits for a processor twice: when its search is due, and when the answer is there. A short time slice for the caller's thread would help, but that thread isn't ours to change.

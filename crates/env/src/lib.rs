@@ -109,6 +109,10 @@ pub trait Host: Send + Sync {
     fn prompt_threads(&self) -> usize {
         1
     }
+    /// Whether a task can have to wait for a processor. In the simulation, computing takes no time.
+    fn can_be_crowded(&self) -> bool {
+        false
+    }
     /// The time of day, which may jump. Only for files' times.
     fn wall_time(&self) -> Timestamp;
     /// The processor time that this thread has used. Only for counting; in the simulation, computing takes none.

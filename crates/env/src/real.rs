@@ -202,6 +202,10 @@ impl Host for RealHost {
         self.first_transfer
     }
 
+    fn can_be_crowded(&self) -> bool {
+        true
+    }
+
     fn wall_time(&self) -> Timestamp {
         SystemTime::now().into()
     }

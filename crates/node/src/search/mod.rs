@@ -209,7 +209,7 @@ impl Search {
 
     /// The same, but gives no hits rather than go on for long without any.
     pub async fn step(&mut self) -> Result<Option<Vec<Hit>>> {
-        if self.core.has_begun() || !self.is_awaited() {
+        if self.core.has_begun() || !self.is_awaited() || !self.core.env.can_be_crowded() {
             return self.step_here().await;
         }
         // On a crowded machine the caller's thread would queue for a processor after each round trip.
