@@ -10,6 +10,7 @@ use super::Mounted;
 use crate::control::Conversation;
 use crate::listing::Listing;
 use crate::owners::Asker;
+use crate::pages::Creator;
 use crate::rings::is_ticket;
 use crate::{callers, former_ends, outside};
 
@@ -147,7 +148,7 @@ impl Mounted {
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
-        Ok((handle, self.lend_twin(ino, handle, asker.thread).await?))
+        Ok((handle, self.lend_twin(ino, handle, asker.thread, None).await?))
     }
 
     /// If this fails, the handle is closed.
@@ -156,8 +157,25 @@ impl Mounted {
         ino: Ino,
         handle: FileHandle,
         thread: u32,
+        locked: Option<Ino>,
     ) -> Result<Option<u32>> {
-        self.twins.lend(self.node.env(), ino, handle, thread).await.inspect_err(|_| self.abandon(ino, handle))
+        loop {
+            let lent = self.twins.lend(self.node.env(), ino, handle, thread).await;
+            match lent.inspect_err(|_| self.abandon(ino, handle))? {
+                Ok(backing) => return Ok(backing),
+                Err(creator) => Box::pin(self.outwait_creator(ino, creator, thread, locked)).await,
+            }
+        }
+    }
+
+    /// The same for a `CREATE`, which may need none.
+    pub(super) async fn lend_twin_to(self: &Arc<Self>, ino: Ino, creator: Creator) -> Result<Option<u32>> {
+        let Creator { handle, setter } = creator;
+        let needs_none = !has(handle, READS) && !is_ticket(setter.locked) && outside::can_look();
+        if needs_none && self.twins.open_plainly(ino, creator) {
+            return Ok(None);
+        }
+        Box::pin(self.lend_twin(ino, handle, setter.thread, Some(setter.locked))).await
     }
 
     /// For a handle that the kernel won't get.
@@ -226,6 +244,7 @@ impl Mounted {
     /// A request has come through this handle.
     pub fn use_handle(&self, ino: Ino, handle: FileHandle) {
         self.kept_sizes.use_handle(ino, handle);
+        self.twins.note_through(ino, handle);
         self.revoker.setters.use_handle(ino, handle);
     }
 

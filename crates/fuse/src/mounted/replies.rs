@@ -76,7 +76,7 @@ impl Mounted {
         flags: i32,
     ) {
         let (handle, _) = self.new_handle(asker.account(), 0, attr.ino, flags);
-        match self.lend_twin(attr.ino, handle, asker.thread).await {
+        match self.lend_twin(attr.ino, handle, asker.thread, None).await {
             Ok(backing) => self.created_as(reply, attr, &convert::attr(attr), (handle, backing, flags)),
             Err(error) => {
                 self.withhold(attr.ino);

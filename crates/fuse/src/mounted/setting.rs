@@ -122,7 +122,7 @@ impl Mounted {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, setter.thread, attr.ino, flags));
         self.revoker.open_files.note_appender(ino, setter.thread);
         self.outwait_unguarded(ino).await;
-        let backing = match self.lend_twin(ino, handle, setter.thread).await {
+        let backing = match self.lend_twin_to(ino, crate::pages::Creator { handle, setter }).await {
             Ok(backing) => backing,
             Err(error) => {
                 self.withhold(ino);

@@ -5,6 +5,7 @@
 //! A twin's size never changes, so only we drop or change its pages.
 //!
 //! - `hidden` makes that mount, and `twins` lends its files. `requests/hidden.rs` answers it.
+//! - `plain` has the opens that need no twin.
 //! - `faults` fills a twin's pages, and takes its write-backs.
 //! - `in_place` makes the node's own changes to pages that a twin has.
 //! - `pinned` keeps a direct read into those pages from being lost when they are dropped.
@@ -13,8 +14,10 @@ mod faults;
 pub mod hidden;
 mod in_place;
 pub mod pinned;
+mod plain;
 mod twins;
 
 pub use self::faults::EVERYTHING;
 pub use self::in_place::Merger;
+pub use self::plain::Creator;
 pub use self::twins::{Lent, Twins};

@@ -21,6 +21,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Result};
 use tracing::warn;
 
+use super::Creator;
 use super::hidden::{FIRST_TWIN, Hidden};
 use super::pinned::{Dropping, Stowed};
 
@@ -29,7 +30,7 @@ pub struct Twins {
     hidden: OnceLock<Arc<Hidden>>,
     /// Taken before the node's mutex, and never under it.
     table: Mutex<Table>,
-    /// Raised when a description no longer waits to open its twin.
+    /// Raised when a description no longer waits to open its twin, or a plain open is through.
     opened: Signal,
 }
 
@@ -39,6 +40,8 @@ struct Table {
     idle: Vec<Twin>,
     loans: HashMap<Ino, Loan, FixedState>,
     by_number: HashMap<u64, Ino, FixedState>,
+    /// The plain opens that the kernel may have yet to finish. Their files have no loan.
+    plain: HashMap<Ino, Creator, FixedState>,
 }
 
 #[derive(Clone, Copy)]
@@ -160,14 +163,42 @@ impl Twins {
         self.table.lock().loan_of(twin).map(|loan| loan.lent.clone())
     }
 
-    /// For a new handle, which `thread` is about to get. Gives the backing id that it must be passed through to.
+    /// False if this creator must have a twin after all.
+    pub fn open_plainly(&self, ino: Ino, creator: Creator) -> bool {
+        let Table { loans, plain, .. } = &mut *self.table.lock();
+        !loans.contains_key(&ino) && plain.entry(ino).or_insert(creator).handle == creator.handle
+    }
+
+    /// The kernel has finished this handle's open, or never will.
+    pub fn note_through(&self, ino: Ino, handle: FileHandle) {
+        let mut table = self.table.lock();
+        if table.plain.get(&ino).is_some_and(|it| it.handle == handle) {
+            table.plain.remove(&ino);
+            drop(table);
+            self.opened.raise();
+        }
+    }
+
+    pub async fn until_through(&self, ino: Ino, handle: FileHandle) {
+        self.opened.when(|| self.table.lock().plain.get(&ino).is_none_or(|it| it.handle != handle)).await;
+    }
+
+    /// For a new handle, which `thread` is about to get. Gives the backing id that it must be passed through to, or whom it must first wait for.
     ///
     /// Only its thread tells us whose `open` of the twin is whose. Those that we can't see are all 0, and take turns.
-    pub async fn lend(&self, env: &Env, ino: Ino, handle: FileHandle, thread: u32) -> Result<Option<u32>> {
-        let Some(hidden) = self.hidden() else { return Ok(None) };
+    pub async fn lend(
+        &self,
+        env: &Env,
+        ino: Ino,
+        handle: FileHandle,
+        thread: u32,
+    ) -> Result<Result<Option<u32>, Creator>> {
+        let Some(hidden) = self.hidden() else { return Ok(Ok(None)) };
         let try_lending = || {
             let table = &mut *self.table.lock();
-            if !table.provide(ino) {
+            if let Some(creator) = table.plain.get(&ino) {
+                return Some(Ok(Err(*creator)));
+            } else if !table.provide(ino) {
                 table.made += 1;
                 return Some(Err(FIRST_TWIN + table.made - 1));
             }
@@ -175,11 +206,11 @@ impl Twins {
             loan.open.insert(handle.0);
             loan.opening.insert(thread, handle.0);
             loan.note_if_unused();
-            Some(Ok(loan.lent.twin.backing))
+            Some(Ok(Ok(loan.lent.twin.backing)))
         };
         loop {
             let (hidden, number) = match self.opened.until(try_lending).await {
-                Ok(backing) => return Ok(Some(backing)),
+                Ok(backing) => return Ok(backing.map(Some)),
                 Err(number) => (hidden.clone(), number),
             };
             let backing = env.blocking(move || hidden.register(number)).await.map_err(failure)?;

@@ -165,6 +165,28 @@ def an_append_waits_for_a_starved_create():
         wait([pool.submit(lambda: (append(f"{A}/log", b"second"), write("appended")))], 2)
 
 
+def a_reader_fails_no_starved_create_that_only_writes():
+    def prepare():
+        root = os.open(B, os.O_RDONLY)
+        return lambda: os.open("log", os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=root)
+
+    def open_by_a_link():
+        os.link(f"{A}/log", f"{A}/other/log")
+        return os.open("log", os.O_RDWR, dir_fd=other)
+
+    os.mkdir(f"{A}/other")
+    other, _ = os.open(f"{B}/other", os.O_RDONLY), (os.listdir(B), os.listdir(A))
+    with ThreadPoolExecutor(1) as pool, starved(pid_of("node-0"), prepare, b"fuse_create_open"):
+        wait([opening := pool.submit(open_by_a_link)], 2)
+    # A creator that makes no further call holds nobody up.
+    idle = os.open(f"{B}/idle", os.O_WRONLY | os.O_CREAT)
+    same(Child(read, f"{B}/idle").result(), b"")
+    for writer, reader in [opening.result()] * 2, (idle, os.open(f"{B}/idle", os.O_RDWR)):
+        os.write(writer, b"first")
+        with mmap.mmap(reader, 5) as view:
+            same((view[:], os.pwrite(writer, b"F", 0), view[:]), (b"first", 1, b"First"))
+
+
 def a_starved_caller_gives_a_dead_mount_no_false_end():
     write(f"{A}/log", b"first")
     ways, node = ways_to_read(B), pid_of("node-1")
