@@ -21,6 +21,7 @@ mod old_disks;
 mod posix;
 mod python;
 mod releases;
+mod requests;
 mod run;
 mod search;
 mod size;

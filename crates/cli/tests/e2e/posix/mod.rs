@@ -220,6 +220,7 @@ scenarios! {
         a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
     }
     setters {
+        a_reader_fails_no_starved_create_that_only_writes: "--nodes 2 --set lock_idle_time=1h",
         an_append_waits_for_a_starved_caller_that_the_mount_cannot_see: "--nodes 2",
         callers_that_the_mount_cannot_see_change_files_as_usual: "--nodes 2",
         an_append_waits_for_a_starved_link: "--nodes 2 --set lock_idle_time=1h",
