@@ -32,3 +32,21 @@ Two earlier tries were refused, one with 300 syncs in step 1 and one with an idl
   After a restore, a server that is given only the first image finds the right second one.
 
 **Not tried:** claims that are killed or race, a rollback under load, several OSDs, and cephx.
+
+## The fix
+
+Both come from one gap: a claim judged only the first disk. Now, before it changes anything:
+
+- **It compares the notes of all its disks,** as a server does when it starts (`notes::require_together`). A set that no server would take no longer closes the true volume.
+- **Each further image on Ceph judges the claim too.** `rbd cp` copies no record, so an image with a sound record is no new copy.
+- **`claim copy` refuses an added disk at the address where it was added.** An honest drill on an isolated network must give that copy another port.
+
+For L611, an image's progress now carries its branch, and its marks list the last six branches that it has left, with their counts.
+
+| Considered, by reasoning only | Why not |
+|---|---|
+| Lift each image's count by the clock at a claim | It hides an old image from every later comparison, and depends on the clock |
+| A further disk's store refuses `copy` for the path or the inode that it last served | That is guessing from paths again, which witnesses replaced. A snapshot of the machine has both, and is the very case that needs the claim |
+
+So one case is left, on the bundled store: the operator names a stopped original's own disk as a copy, and it was formatted with the first disk or is named by an alias. It is listed as L610.
+The trials are `ceph-claim-of-disks-that-differ` and `copy-claims-its-originals-added-disk`.
