@@ -35,6 +35,7 @@ mod last_setters;
 mod linger;
 mod listing;
 mod locks;
+mod lone_caller;
 mod losses;
 mod marks;
 mod measuring;
