@@ -2,7 +2,7 @@
 
 use crate::harness::Scratch;
 
-const MOST: [(&str, f64); 5] = [("create", 14.5), ("stat", 13.5), ("ls", 9.5), ("read", 9.5), ("tar", 14.0)];
+const MOST: [(&str, f64); 5] = [("create", 10.5), ("stat", 13.5), ("ls", 9.5), ("read", 9.5), ("tar", 13.0)];
 
 #[test]
 fn everyday_jobs_take_no_more_requests_than_they_need() {
