@@ -193,8 +193,6 @@ pub enum Mark {
     WatchesEnded,
     /// An open waited for the kernel to finish that of the file's creator.
     CreatorAwaited,
-    /// A lone caller was served on its own core for 4 ms.
-    LoneCallerTick,
     /// Pages had changed again just after their write-back, and were made dirty in case a direct read had done that.
     PagesDirtied,
     ViewRefreshed,

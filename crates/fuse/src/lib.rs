@@ -36,7 +36,6 @@ mod last_setters;
 mod linger;
 mod listing;
 mod locks;
-mod lone_caller;
 mod losses;
 mod marks;
 mod measuring;

@@ -7,15 +7,13 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_env::Instant;
 use shoal_node::Node;
-
-use crate::lone_caller::LoneCaller;
 
 /// Answers this close together are taken to be in a row.
 const IN_A_ROW: Duration = Duration::from_millis(1);
@@ -29,7 +27,6 @@ pub struct Linger {
     /// `/dev/fuse`, and how many cores we may use.
     started: OnceLock<(OwnedFd, usize)>,
     seen: Mutex<Seen>,
-    pub lone_caller: Arc<LoneCaller>,
 }
 
 #[derive(Default)]
@@ -48,9 +45,6 @@ impl Linger {
 
     /// For the mount's thread, after an answer. It returns as soon as there is another request.
     pub fn wait(&self, node: &Node) {
-        if self.lone_caller.is_beside() {
-            return;
-        }
         let (env, longest) = (node.env(), node.settings().linger);
         let (Some((requests, cores)), now) = (self.started.get(), env.now()) else { return };
         if longest.is_zero() || !self.seen.lock().is_worthwhile(now, || has_room(*cores)) {
@@ -77,7 +71,7 @@ impl Seen {
 }
 
 /// Whether the threads that want to run, on the whole machine, are fewer than our cores.
-pub fn has_room(cores: usize) -> bool {
+fn has_room(cores: usize) -> bool {
     let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     let running = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<usize>().ok());
     running.is_some_and(|running| running < cores)

@@ -159,7 +159,6 @@ fn connect() -> io::Result<UnixStream> {
 }
 
 fn spawn() -> io::Result<UnixStream> {
-    crate::lone_caller::restore_this_thread();
     let ((ours, theirs), mut peeker) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
     peeker.arg0("shoal").arg("peeker").current_dir("/");
     peeker.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());

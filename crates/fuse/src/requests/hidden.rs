@@ -71,7 +71,6 @@ impl Filesystem for HiddenRequests {
 
     fn open(&self, request: &Request, twin: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
         let (requests, how) = (&self.requests, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
-        requests.mounted.linger.lone_caller.enlist();
         let Some((ino, handle)) = requests.mounted.twins.note_open(twin.0, request.pid()) else {
             return reply.opened(OURS, how);
         };
@@ -105,7 +104,6 @@ impl Filesystem for HiddenRequests {
         _: Option<LockOwner>, reply: ReplyData,
     ) {
         let (lent, thread, bytes) = (self.lent(twin), request.pid(), offset..offset + u64::from(len));
-        self.requests.mounted.linger.lone_caller.disturb();
         let requests = self.requests.for_read(len as usize).ahead_if(true);
         answer!(requests, reply, |fs| fs.fault(&*lent?, thread, bytes, writes(by)).await,
             |parts| send_parts(reply, &parts));
@@ -117,7 +115,6 @@ impl Filesystem for HiddenRequests {
     ) {
         let (lent, len, data) = (self.lent(twin), data.len() as u32, Bytes::copy_from_slice(data));
         let (is_write_back, fs) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), self.requests.mounted.clone());
-        fs.linger.lone_caller.disturb();
         let under_way = is_write_back.then(|| self.background.begin());
         self.requests.run(async move {
             match async { fs.take_pages(&*lent?, offset, data, is_write_back).await }.await {

@@ -82,8 +82,6 @@ use answer;
 macro_rules! route {
     ($self:ident, $request:ident; $($name:ident($($argument:ident: $type:ty),*) [$($inode:ident),*] => $ours:expr;)*) => {$(
         fn $name(&$self, $request: &Request, $($argument: $type),*) {
-            let mounted = $self.live.mounted();
-            mounted.linger.lone_caller.note(&mounted.node, $request.pid());
             if false $(|| is_ours($inode))* { $ours } else { $self.live.$name($request, $($argument),*) }
         }
     )*};

@@ -64,7 +64,6 @@ pub struct Tester {
 
 impl Tester {
     pub fn start() -> io::Result<Self> {
-        crate::lone_caller::restore_this_thread();
         let ((mut line, theirs), mut tester) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
         tester.arg0("shoal").arg("page-tester").current_dir("/");
         tester.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
