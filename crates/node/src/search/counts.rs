@@ -2,7 +2,7 @@
 //!
 //! It walks the index in the index's own order, and like a search goes on from where it was if a block
 //! has been reused. For root, from the volume's root, it only adds entries up. Otherwise it counts only
-//! the files that a search would give, which takes each file's inode.
+//! the files that a search would give, which takes each file's inode. A small directory is [tallied](super::tally) instead.
 //!
 //! Going on is right for one value, whose entries are in order of inode. But a file can move from one value of a key to
 //! another, and so be met twice or never. So a key that one snapshot didn't last through is counted by a search instead.
@@ -23,7 +23,7 @@ use shoal_tags::Terms;
 use super::metered::Metered;
 use super::sifter::Sifter;
 use super::snapshot::Snapshots;
-use super::{Query, Search};
+use super::{Query, Search, tally};
 use crate::{Caller, Error, Node, Result};
 
 /// The entries that are counted before other tasks get a turn.
@@ -40,7 +40,10 @@ pub struct Counts {
     core: Metered,
     caller: Caller,
     top: Ino,
-    by_value: bool,
+    key: Option<Vec<u8>>,
+    may_tally: bool,
+    /// What is left to give of a tally.
+    tallied: std::vec::IntoIter<Count>,
     /// What has yet to be counted. `None` once all has.
     rest: Option<Range<Position>>,
     is_synced: bool,
@@ -65,9 +68,23 @@ struct Batch {
 impl Node {
     /// The values of `key`, or with none the keys, beneath `top` and as of no earlier than this call.
     pub fn counts(&self, key: Option<&[u8]>, top: Ino, caller: Caller) -> Counts {
-        let (core, by_value, rest) = (Metered::new(&self.core), key.is_some(), Some(stretch_of_key(key)));
-        let (is_synced, terms, snapshots, open, recount) = Default::default();
-        Counts { core, caller, top, by_value, rest, is_synced, terms, snapshots, open, recount }
+        let (core, rest) = (Metered::new(&self.core), Some(stretch_of_key(key)));
+        let (key, may_tally) = (key.map(Vec::from), top != Ino::ROOT);
+        let (tallied, is_synced, terms, snapshots, open, recount) = Default::default();
+        Counts {
+            core,
+            caller,
+            top,
+            key,
+            may_tally,
+            tallied,
+            rest,
+            is_synced,
+            terms,
+            snapshots,
+            open,
+            recount,
+        }
     }
 }
 
@@ -75,13 +92,24 @@ impl Counts {
     /// The next few, or `None` once there are no more. After [`Error::Retry`] it can be called again.
     pub async fn next(&mut self) -> Result<Option<Vec<Count>>> {
         let core = self.core.clone();
+        if self.may_tally {
+            if let Some(counts) =
+                Box::pin(tally::beneath(&core, self.key.as_deref(), self.top, &self.caller)).await?
+            {
+                (self.tallied, self.rest, self.is_synced) = (counts.into_iter(), None, true);
+            }
+            self.may_tally = false;
+        }
+        if self.tallied.len() > 0 {
+            return Ok(Some(self.tallied.by_ref().take(BATCH).collect()));
+        }
         if !self.is_synced && core.with(|state| state.items.uncommitted().any(|set| !set.tags.is_empty())) {
             core.sync().await?;
         }
         self.is_synced = true;
         let (mut restarts, mut suspect) = (0, None);
         while let Some(rest) = self.rest.clone() {
-            if !self.by_value && self.open.is_some() && self.terms.is_none() {
+            if self.key.is_none() && self.open.is_some() && self.terms.is_none() {
                 match self.count_again(rest.end).await? {
                     Count { files: 0, .. } => continue,
                     count => return Ok(Some(vec![count])),
@@ -182,7 +210,7 @@ impl Counts {
             if piece.tag == Tag::NAMELESS.as_bytes() {
                 continue;
             }
-            let name = if self.by_value { Cow::Owned(tag::unescape(value)) } else { key.into() };
+            let name = if self.key.is_some() { Cow::Owned(tag::unescape(value)) } else { key.into() };
             if batch.counts.last().is_none_or(|last| last.name != *name) {
                 batch.counts.push(Count { name: name.into_owned(), files: 0 });
             }

@@ -24,6 +24,8 @@ mod paths;
 mod plan;
 mod sifter;
 mod snapshot;
+mod subtree;
+mod tally;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -49,6 +51,7 @@ use self::own::Overlay;
 use self::plan::Plan;
 use self::sifter::{HeadStart, Sifter};
 use self::snapshot::Snapshots;
+use self::subtree::Waste;
 use crate::{Caller, Error, Node, Result};
 
 /// The first batch is small, so that it comes soon. Later ones grow, to share more reads.
@@ -62,6 +65,8 @@ const LARGEST_BATCH: usize = 32 << 10;
 const PATH_BYTES: usize = 2 << 20;
 /// After so many bare inode numbers for each hit, it is worth asking where the next file is.
 const SPARSE: usize = 1024;
+/// Scanning so many inodes costs about what trying one candidate does.
+const SCANNED_PER_CANDIDATE: u64 = 8;
 
 #[derive(Debug, Clone)]
 pub struct Query {
@@ -135,6 +140,10 @@ pub struct Search {
     candidates: Option<Candidates>,
     /// It has no filter, and gives every name of each candidate.
     every_name: bool,
+    /// It has no filter, and gives every key of each candidate.
+    every_key: bool,
+    /// `None` if the whole volume is searched, or the directory has been listed.
+    waste: Option<Waste>,
     snapshots: Snapshots,
     /// Every match up to this one has been given, or is in `unspelled`.
     after: Ino,
@@ -166,7 +175,7 @@ impl Node {
     pub fn paths_of(&self, mut inos: Vec<Ino>, top: Ino, caller: Caller) -> Search {
         inos.retain(|ino| i64::try_from(ino.0).is_ok());
         let search = self.search_after(Query { top, caller, ..Query::tags([]) }, Ino(0));
-        Search { candidates: Some(Candidates::listed(inos)), every_name: true, ..search }
+        Search { candidates: Some(Candidates::listed(inos)), every_name: true, waste: None, ..search }
     }
 }
 
@@ -180,6 +189,8 @@ impl Search {
                 && plan.is_exact(),
             candidates: plan.needs_scan().then(Candidates::by_scan),
             every_name: false,
+            every_key: false,
+            waste: (query.under.unwrap_or(query.top) != Ino::ROOT).then(Waste::default),
             plan,
             asks_leader: true,
             matches: None,
@@ -236,7 +247,7 @@ impl Search {
 
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
         match self.query.filter.conditions().len() {
-            0 if !self.every_name => return Err(Error::Invalid("a search needs a tag")),
+            0 if !self.every_name && !self.every_key => return Err(Error::Invalid("a search needs a tag")),
             _ if self.query.columns.len() > MAX_QUERY_TAGS => {
                 return Err(Error::Invalid("a search has too many columns"));
             }
@@ -272,10 +283,19 @@ impl Search {
             // Our own stamps on directories aren't laid over a view.
             self.core.own.commit(&self.core).await?;
         }
+        if let Some(budget) = self.waste.as_mut().and_then(Waste::take_budget) {
+            self.core.set_awaited(false);
+            let dir = self.query.under.unwrap_or(self.query.top);
+            if let Some(inos) = Box::pin(subtree::list(&self.core, dir, budget)).await? {
+                (self.candidates, self.matches, self.waste) = (Some(Candidates::listed(inos)), None, None);
+            }
+        }
         if let Some(candidates) = &mut self.candidates {
             let next = candidates.next(&self.core, &self.query.filter, self.after, self.batch);
             let (inos, progress) = Box::pin(next).await?;
             let (all, sifted) = self.sifter().sift(&self.core, &inos).await?;
+            let passed = progress.map_or(0, |progress| progress.0.saturating_sub(self.after.0));
+            self.waste.iter_mut().for_each(|waste| waste.add(passed / SCANNED_PER_CANDIDATE));
             self.advance(all, &inos, sifted, progress);
             return Ok(());
         }
@@ -351,7 +371,8 @@ impl Search {
 
     fn sifter(&self) -> Sifter<'_> {
         let Query { ref filter, top, under, paths, ref columns, ref caller, .. } = self.query;
-        let is_tried = (self.plan.needs_trial() || !columns.is_empty()) && !self.every_name;
+        let is_tried =
+            (self.plan.needs_trial() || self.candidates.is_some() || !columns.is_empty()) && !self.every_name;
         Sifter {
             caller,
             top,
@@ -360,12 +381,15 @@ impl Search {
             paths,
             columns,
             every_name: self.every_name,
+            every_key: self.every_key,
         }
     }
 
     /// Takes the hits among the first `sifted` of `inos`, and says whether that was all of those. Any further
     /// matches are above `progress`.
     fn advance(&mut self, all: Vec<Found>, inos: &[Ino], sifted: usize, progress: Option<Ino>) -> bool {
+        let hits: usize = all.iter().map(|found| found.hits.len()).sum();
+        self.waste.iter_mut().for_each(|waste| waste.add(sifted.saturating_sub(hits) as u64));
         for mut found in all {
             found.hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
             self.left -= found.hits.len() as u64;

@@ -41,12 +41,23 @@ pub struct Sifter<'a> {
     pub columns: &'a [Column],
     /// Whether a file is a hit once for each of its names.
     pub every_name: bool,
+    /// Whether a hit's cells are all its keys. There must be a trial.
+    pub every_key: bool,
 }
 
 impl<'a> Sifter<'a> {
     /// For the files that the caller may know of, without their paths.
     pub fn new(caller: &'a Caller, top: Ino) -> Self {
-        Self { caller, top, under: None, trial: None, paths: false, columns: &[], every_name: false }
+        Self {
+            caller,
+            top,
+            under: None,
+            trial: None,
+            paths: false,
+            columns: &[],
+            every_name: false,
+            every_key: false,
+        }
     }
 
     /// A directory's time isn't all in its inode.

@@ -173,3 +173,29 @@ fn not_by_itself_leaps_over_the_numbers_of_deleted_files() {
         }
     });
 }
+
+#[test]
+fn a_small_directory_costs_what_it_holds_however_many_files_match_elsewhere() {
+    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..small() };
+    play(0..1, shape, async |cluster, [node]| {
+        let top = node.create(Ino::ROOT, "top", FileType::Directory).await.unwrap();
+        let below = node.create(top, "below", FileType::Directory).await.unwrap();
+        let first = node.create(top, "first", FileType::Regular).await.unwrap();
+        for i in 0..30_000 {
+            node.create(Ino::ROOT, &format!("f{i}"), FileType::Regular).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        // The first is given before the directory is listed. The last isn't synced.
+        let last = node.create(below, "last", FileType::Regular).await.unwrap();
+        for filter in ["not a=y", "@type=f"] {
+            let query = Query { top, ..Query::new(Filter::parse(filter).unwrap()) };
+            let (mut search, mut found) = (node.node.search(query), Vec::new());
+            while let Some(hits) = search.next().await.unwrap() {
+                found.extend(hits.iter().map(|hit| hit.ino));
+            }
+            let cost = search.cost().await;
+            assert!(found == [first, last] && cost.messages < 30, "{filter}: {found:?} {cost:?}");
+        }
+    });
+}

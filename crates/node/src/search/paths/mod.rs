@@ -178,6 +178,7 @@ impl<'a> Batch<'a> {
         while *resolved < inos.len() {
             let rest = &inos[*resolved..];
             let tried = match self.sifter.trial {
+                Some(_) if self.sifter.every_key => Some(Box::pin(self.keys_of(rest)).await?),
                 Some(filter) => Some(Box::pin(self.try_on(filter, rest)).await?),
                 None => None,
             };
@@ -241,7 +242,9 @@ impl<'a> Batch<'a> {
             false => PathId::EMPTY,
         };
         self.found.hits.push_back((ino, path));
-        if let Some(facts) = facts.filter(|_| !self.sifter.columns.is_empty()) {
+        if let Some(facts) = facts.filter(|_| self.sifter.every_key) {
+            self.found.add_row(facts.keys());
+        } else if let Some(facts) = facts.filter(|_| !self.sifter.columns.is_empty()) {
             self.found.add_row(self.sifter.columns.iter().map(|column| facts.cell(column, name)).collect());
         }
         Ok(())

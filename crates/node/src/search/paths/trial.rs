@@ -8,16 +8,16 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::Stamp;
 use shoal_format::key::range;
 use shoal_format::tag::XATTR_PREFIX;
-use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag, Timestamp};
-use shoal_tree::Detail;
+use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag, Timestamp, pieces};
+use shoal_tree::{Detail, Reach};
 
 use super::{Batch, Known, Seen};
 use crate::Result;
 
 /// Each may take 1 KiB.
 const TAGS_AT_ONCE: usize = 2048;
-/// Each may take a leaf.
-const DIRECTORIES_AT_ONCE: usize = 128;
+/// Each may take a few leaves.
+const RANGES_AT_ONCE: usize = 32;
 
 /// What a filter and the columns need to know of a file, but for its names.
 pub struct Facts {
@@ -42,10 +42,15 @@ impl Facts {
         self.stat.file_type == FileType::Regular
             || self.ino != Ino::ROOT && filter.comparisons().next().is_some()
             || filter.tag_keys().any(|key| self.tag(key).is_some())
+            || filter.conditions().is_empty()
     }
 
     fn tag(&self, key: &[u8]) -> Option<&Tag> {
         self.tags.as_ref()?.iter().find(|tag| tag.key() == key)
+    }
+
+    pub fn keys(&self) -> Box<[Cell]> {
+        self.tags.iter().flatten().map(|tag| Cell::Text(tag.key().to_vec())).collect()
     }
 
     pub fn cell(&self, column: &Column, name: &[u8]) -> Cell {
@@ -106,36 +111,61 @@ impl Batch<'_> {
 
     /// The times of those of `dirs` that have stamps, which replace the times in their inodes.
     async fn stamped_times(&mut self, dirs: &[Ino]) -> Result<BTreeMap<Ino, Timestamp>> {
-        if dirs.is_empty() {
-            return Ok(BTreeMap::new());
+        let ranges = dirs.iter().map(|dir| range::kind(*dir, Kind::Stamp)).collect();
+        let mut times = BTreeMap::new();
+        for (dir, stamps) in self.scan_each(ranges, |_, stamp| Stamp::decode(stamp)).await? {
+            let stamps = stamps.into_iter().collect::<Result<Vec<_>, _>>()?;
+            times.extend(Stamp::time_of_all(&stamps).map(|time| (dir, time)));
         }
-        let ranges = Vec::from_iter(dirs.iter().map(|dir| range::kind(*dir, Kind::Stamp)));
-        let (layers, volume) = (self.locate(ranges.clone()).await?, &self.core.volume);
-        let time_in = |mut keys: KeyRange| {
-            let layers = &layers;
-            async move {
-                let (start, mut stamps) = (keys.start.clone(), Vec::new());
+        Ok(times)
+    }
+
+    /// Like [`Batch::try_on`], for the files that have any tags which the caller may read. It leaves their values out.
+    pub(super) async fn keys_of(&mut self, inos: &[Ino]) -> Result<Vec<Option<Facts>>> {
+        let has_spilled = |ino: &&Ino| self.whole(**ino).is_some_and(|(known, _)| known.has_spilled());
+        let too_many = inos.iter().filter(has_spilled).nth(RANGES_AT_ONCE);
+        let inos = too_many.map_or(inos, |first| &inos[..inos.partition_point(|ino| ino < first)]);
+        let key_of = |name: &[u8]| Tag::new(name.strip_prefix(XATTR_PREFIX)?, b"").ok();
+        let ranges = inos.iter().filter(has_spilled).map(|ino| pieces::first_range(*ino)).collect();
+        let mut spilled = self.scan_each(ranges, |key, _| key_of(&key.rest)).await?;
+        let facts = |&ino: &Ino| {
+            let (_, inode) = self.whole(ino).filter(|(known, _)| known.rights().read)?;
+            let inline = inode.xattrs.iter().map(|(name, _)| key_of(name));
+            let tags = Vec::from_iter(inline.chain(spilled.remove(&ino).unwrap_or_default()).flatten());
+            let stat = Stat { file_type: inode.file_type, size: inode.size, uid: inode.uid, mtime: None };
+            (!tags.is_empty()).then_some(Facts { ino, stat, tags: Some(tags) })
+        };
+        Ok(inos.iter().map(facts).collect())
+    }
+
+    /// What `keep` makes of the items in each of `ranges`, which are in order and of one inode each.
+    async fn scan_each<T>(
+        &mut self,
+        ranges: Vec<KeyRange>,
+        keep: impl Fn(&Key, &[u8]) -> T,
+    ) -> Result<BTreeMap<Ino, Vec<T>>> {
+        let mut all = BTreeMap::new();
+        for some in ranges.chunks(RANGES_AT_ONCE) {
+            let located = self.locate(some.to_vec()).await?;
+            let (layers, volume, keep) = (&located, &self.core.volume, &keep);
+            let scan = |mut keys: KeyRange| async move {
+                let (ino, mut kept) = (keys.start.ino, Vec::new());
                 while !keys.is_empty() {
-                    let scanned = layers.scan(volume, &keys, &keys.end, usize::MAX).await;
+                    let scanned = layers.scan(volume, &keys, &keys.end, Reach::LARGE_ITEMS.items).await;
                     let (covered, items) = scanned.map_err(|error| (keys.start.clone(), error))?;
-                    for (key, value) in items {
-                        stamps.push(Stamp::decode(&value).map_err(|error| (key, error.into()))?);
-                    }
+                    kept.extend(items.iter().map(|(key, value)| keep(key, value)));
                     keys.start = covered.end;
                 }
-                Ok(Stamp::time_of_all(&stamps).map(|time| (start.ino, time)))
-            }
-        };
-        let mut times = BTreeMap::new();
-        for some in ranges.chunks(DIRECTORIES_AT_ONCE) {
-            match try_join_all(Vec::from_iter(some.iter().cloned().map(time_in))).await {
-                Ok(more) => times.extend(more.into_iter().flatten()),
+                Ok((ino, kept))
+            };
+            match try_join_all(Vec::from_iter(some.iter().cloned().map(scan))).await {
+                Ok(more) => all.extend(more),
                 Err::<_, (Key, shoal_disk::Error)>((key, error)) => {
-                    self.failed = Some((layers, vec![key]));
+                    self.failed = Some((located, vec![key]));
                     return Err(error.into());
                 }
             }
         }
-        Ok(times)
+        Ok(all)
     }
 }
