@@ -30,3 +30,16 @@ Escaping all that starts with `-` would turn southern latitudes into text, so nu
 
 An empty answer is explained by the program that asked, through further searches in the caller's name. Doing it in the node would have been faster, but would have been a second place that must get permissions right.
 It stops after two seconds, and says nothing that an unfinished search hasn't shown.
+
+## Measured
+
+Two runs of `bench/searches`, with 3 million files, a `dev` build, and the whole cluster on two cores of a crowded machine.
+
+| | Aim | Seen |
+|---|---|---|
+| A size beside a tag of 100 files | Nothing more | 18 and 10 ms, as without the size |
+| A size alone | 20 million files a second | **2.8 and 3.8 million: missed** |
+| A name alone | Likewise | **2.3 and 2.7 million: missed** |
+| Four columns of 666,000 hits | 200,000 rows a second | 196,000 and 283,000 |
+
+A scan is one thread, which fetches, verifies and decompresses every leaf that has inodes. Skipping leaves needs [summaries in their parents](a-small-directory-is-listed.md#what-was-not-built).
