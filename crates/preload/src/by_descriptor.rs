@@ -44,20 +44,22 @@ impl Link {
 }
 
 impl Descriptor {
+    fn is_writable(&self) -> bool {
+        is_writable(self.base.mount, self.anchor, b"")
+    }
+
     fn can_write(&self) -> bool {
         self.flags.intersects(OFlags::RWMODE)
     }
 }
 
 pub fn change<'a>(fd: usize, call: impl FnOnce() -> Option<Call<'a>>) -> Answer {
-    with(fd, |link, descriptor| {
-        link.change(descriptor.slot, call().filter(|_| is_writable(descriptor.anchor, b""))?)
-    })
+    with(fd, |link, descriptor| link.change(descriptor.slot, call().filter(|_| descriptor.is_writable())?))
 }
 
 pub fn write(fd: usize, data: usize, len: usize, offset: Option<usize>) -> Answer {
     with(fd, |link, descriptor| {
-        if !descriptor.can_write() || len > MAX_WRITE || !is_writable(descriptor.anchor, b"") {
+        if !descriptor.can_write() || len > MAX_WRITE || !descriptor.is_writable() {
             return None;
         }
         let (data, at) =

@@ -9,7 +9,6 @@ use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
 use shoal_ring::{Call, blank_of};
 
-use crate::by_descriptor;
 use crate::descriptors::{all_real, are_any, are_within_limits, real};
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
@@ -17,6 +16,7 @@ use crate::link::{Link, Machine, connect_to};
 use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
 use crate::process::{Process, home, is_off, may_make_files};
+use crate::{by_descriptor, kept};
 
 /// Those that a placeholder can stand for.
 const PLAIN: OFlags = OFlags::RWMODE
@@ -71,8 +71,10 @@ fn leased(
     answer: impl FnOnce(&mut Process, usize, &Place) -> Answer,
 ) -> Answer {
     or_pass(from, path, || {
-        let home = home().filter(|home| home.has_leases() && !is_off())?;
-        let place = Place::find(from as i32, memory::string(path)?)
+        let Some(home) = home().filter(|home| home.has_leases() && !is_off()) else {
+            return kept::close_all();
+        };
+        let place = Place::find_leased(from as i32, memory::string(path)?)
             .filter(|it| home.may_have_ring_to(it.device) && (!changes || it.is_writable()))?;
         home.with(|process| process.link_to(place.device).and_then(|link| answer(process, link, &place)))
     })
@@ -98,7 +100,9 @@ fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer
         home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
             let answer = make(process, link);
-            if answer.is_none() && are_within_limits() {
+            if answer.is_some() {
+                process.note_made();
+            } else if are_within_limits() {
                 let link = process.link(link);
                 link.writer.wish(link.shared, place.get());
             }
@@ -241,7 +245,7 @@ pub fn rename((from, old): (usize, usize), (to, new): (usize, usize), flags: usi
     let is_worthwhile =
         flags as u32 & !libc::RENAME_NOREPLACE == 0 && home().is_some_and(|home| home.has_leases());
     or_pass(to, new, || {
-        let target = is_worthwhile.then(|| Place::find(to as i32, memory::string(new)?)).flatten();
+        let target = is_worthwhile.then(|| Place::find_leased(to as i32, memory::string(new)?)).flatten();
         let Some(target) = target else { return pass(from, old) };
         leased((from, old), true, |process, link, place| {
             let link = process.link(link);

@@ -23,6 +23,8 @@ const CALLS: &[(c_long, &[c_int])] = &[
     (SYS_setxattr, &[]),
     (SYS_fstatfs, &[NONE]),
     (SYS_lseek, &[NONE]),
+    (SYS_dup, &[NONE]),
+    (SYS_ppoll, &[0, 1]),
     (SYS_dup3, &[NONE, NONE, O_CLOEXEC]),
     (SYS_fcntl, &[NONE, F_GETFD]),
     (SYS_fcntl, &[NONE, F_GETFL]),

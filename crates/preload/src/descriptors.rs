@@ -1,10 +1,10 @@
 //! Placeholders, and swapping them for real descriptors.
 //!
-//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of its directory's blank,
+//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of a blank on its mount,
 //! so a call that we miss can neither change nor learn anything. Its file stays open in the node until the real
 //! descriptor exists.
 //!
-//! Each has an *anchor*: an `O_PATH` descriptor of the file's directory, at a high number. That leads to the file's name,
+//! Each has an *anchor*: an `O_PATH` descriptor of the file's directory or one above it, at a high number. That leads to the file's name,
 //! and keeps a number in hand for the swap. A call on that number makes the file real, and so finds it free.
 
 use std::mem::ManuallyDrop;
@@ -12,16 +12,16 @@ use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, fcntl_getfl, openat, seek};
+use rustix::fs::{AtFlags, OFlags, SeekFrom, fcntl_getfl, seek};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_ring::{BLANK_NAME, Directory, FILES, Refusal, blank_of};
+use shoal_ring::{Directory, FILES, Refusal};
 
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
 use crate::link::{Link, Machine};
 use crate::memory::{self, Path};
-use crate::place::{Place, borrow, identify};
+use crate::place::{Place, borrow, identify, leads_to};
 use crate::process::{DESCRIPTORS, Home, Process, home};
 use crate::reopen::{Reopened, reopen};
 
@@ -33,7 +33,9 @@ pub struct Descriptor {
     pub slot: usize,
     pub flags: OFlags,
     pub offset: u64,
-    dir: Directory,
+    /// What the placeholder and the anchor are descriptors of.
+    blank: Directory,
+    pub base: Directory,
     /// The same as `fd` if it has had to be given up.
     pub anchor: i32,
 }
@@ -63,9 +65,8 @@ impl Process {
         onto: Option<i32>,
         open: impl FnOnce(&mut Link) -> Option<usize>,
     ) -> Option<i32> {
-        let anchor = out_of_the_way(place.open_directory()?)?;
-        let how = OFlags::PATH | flags & OFlags::CLOEXEC;
-        let new = openat(&anchor, Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;
+        let anchor = out_of_the_way(&place.open_base()?)?;
+        let (new, blank) = self.open_blank((&anchor, place.base), flags)?;
         // The C library writes to the standard descriptors without passing us.
         let fd = Some(onto.unwrap_or(new.number())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
         for number in [fd, anchor.number()] {
@@ -75,6 +76,7 @@ impl Process {
             }
         }
         let free = self.descriptors.iter().position(Option::is_none)?;
+        self.ways[free] = Path::of(&[place.rest])?;
         if onto.is_some() {
             replace(fd, new.as_fd()).ok()?;
         }
@@ -88,7 +90,7 @@ impl Process {
         };
         let anchor = anchor.into_number();
         self.descriptors[free] =
-            Some(Descriptor { fd, link, slot, flags, offset: 0, dir: place.dir, anchor });
+            Some(Descriptor { fd, link, slot, flags, offset: 0, blank, base: place.base, anchor });
         [fd, anchor].iter().for_each(|fd| self.home.is_placeholder[*fd as usize].store(true, SeqCst));
         self.home.placeholders.fetch_add(1, SeqCst);
         self.show_readers(link);
@@ -104,7 +106,8 @@ impl Process {
         self.link(link).shared.read_only.store(read_only, SeqCst);
     }
 
-    fn index_of(&self, fd: i32) -> Option<usize> {
+    fn index_of(&mut self, fd: i32) -> Option<usize> {
+        self.give_way(fd);
         self.descriptors.iter().position(|it| it.is_some_and(|it| it.fd == fd || it.anchor == fd))
     }
 
@@ -145,7 +148,7 @@ impl Process {
                 continue;
             };
             if self.placeholder(it.fd).is_some() && it.is_still_ours() {
-                let real = match with_a_spare_descriptor(|| reopen(self.link(link), &it)) {
+                let real = match with_a_spare_descriptor(|| self.reopen(at, &it)) {
                     Err(Errno::MFILE) => self.reopen_in_place_of_anchor(at, it),
                     real => real,
                 }?;
@@ -167,7 +170,11 @@ impl Process {
         self.home.is_placeholder[it.anchor as usize].store(false, SeqCst);
         it.close_anchor();
         let it = *self.descriptors[at].insert(Descriptor { anchor: it.fd, ..it });
-        reopen(self.link(it.link), &it)
+        self.reopen(at, &it)
+    }
+
+    fn reopen(&self, at: usize, it: &Descriptor) -> Result<Reopened, Errno> {
+        reopen(self.links[it.link].as_ref().ok_or(Errno::NOTCONN)?, it, self.ways[at].get().to_bytes())
     }
 
     /// One that can't be swapped stays a placeholder.
@@ -179,7 +186,7 @@ impl Process {
 impl Descriptor {
     /// The program may have closed the anchor unseen, and have a file of its own at that number.
     pub fn is_anchored(&self) -> bool {
-        identify(borrow(self.anchor), c"", AtFlags::empty()).is_some_and(|found| found.1 == self.dir)
+        leads_to(self.anchor, self.base)
     }
 
     fn close_anchor(&self) {
@@ -191,19 +198,18 @@ impl Descriptor {
 
     /// Likewise for the placeholder.
     fn is_still_ours(&self) -> bool {
-        let blank = Directory { ino: blank_of(self.dir.ino), ..self.dir };
-        identify(borrow(self.fd), c"", AtFlags::empty()).is_some_and(|found| found.1 == blank)
+        leads_to(self.fd, self.blank)
     }
 }
 
 /// Moves a descriptor to one of the last numbers that the process may have, or that we keep track of.
-fn out_of_the_way(fd: Fd) -> Option<Fd> {
+pub fn out_of_the_way(fd: &Fd) -> Option<Fd> {
     const ANCHORS: i32 = 2 * FILES as i32;
     static FIRST: AtomicI32 = AtomicI32::new(DESCRIPTORS as i32 - ANCHORS);
-    let moved = fcntl_dupfd_cloexec(&fd, FIRST.load(Relaxed)).ok().or_else(|| {
+    let moved = fcntl_dupfd_cloexec(fd, FIRST.load(Relaxed)).ok().or_else(|| {
         let limit = getrlimit(Resource::Nofile).current?.min(DESCRIPTORS as u64) as i32;
         FIRST.store((limit >= 4 * ANCHORS).then_some(limit - ANCHORS)?, Relaxed);
-        fcntl_dupfd_cloexec(&fd, FIRST.load(Relaxed)).ok()
+        fcntl_dupfd_cloexec(fd, FIRST.load(Relaxed)).ok()
     });
     moved.map(Fd::new).filter(|moved| moved.number() < DESCRIPTORS as i32)
 }

@@ -8,7 +8,7 @@ use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY};
 
 use crate::descriptors::{self as fds, all_real, real};
 use crate::entry::{Answer, Args, Hook, hook};
-use crate::{by_descriptor as on, by_path as at, confinement, process, stdio as streams};
+use crate::{by_descriptor as on, by_path as at, confinement, kept, process, stdio as streams};
 
 const CWD: usize = AT_FDCWD as usize;
 const NOFOLLOW: usize = AT_SYMLINK_NOFOLLOW as usize;
@@ -82,7 +82,8 @@ hooks! {
     mmap mmap64 => |a| if a[3] as i32 & libc::MAP_ANONYMOUS == 0 { real(a[4]) } else { None };
     poll ppoll __poll __poll_chk __ppoll_chk => |a| fds::poll(a[0], a[1]);
     select pselect __select => |a| fds::select(a[0], [a[1], a[2], a[3]]);
-    close_range closefrom freopen freopen64 aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64
+    close_range closefrom umount umount2 => |_| keep_nothing();
+    freopen freopen64 aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64
     lio_listio lio_listio64 => |_| all_real();
     syscall => raw_call;
 
@@ -99,7 +100,8 @@ hooks! {
     // What hands descriptors to another process or program.
     vfork __vfork clone __clone => |_| start_child();
     fork __fork _Fork daemon forkpty posix_spawn posix_spawnp system popen wordexp
-    execve execveat fexecve execv execvp execvpe execl execle execlp sendmsg sendmmsg => |_| all_real();
+    execve execveat fexecve execv execvp execvpe execl execle execlp => |_| keep_nothing();
+    sendmsg sendmmsg => |_| all_real();
 
     // What changes how the kernel would judge a call.
     umask => |a| process::set_umask(a[0]);
@@ -135,7 +137,11 @@ extern "C" fn __asan_default_options() -> *const c_char {
 
 fn start_child() -> Answer {
     process::share_memory();
-    all_real()
+    keep_nothing()
+}
+
+fn keep_nothing() -> Answer {
+    all_real().or_else(kept::close_all)
 }
 
 fn confine(option: usize) -> Answer {
@@ -150,6 +156,7 @@ fn raw_call(args: &Args) -> Answer {
         SYS_futex | SYS_gettid | SYS_getrandom | SYS_clock_gettime => None,
         SYS_fcntl => fds::before_lease(args[1]),
         SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
+        SYS_fork | SYS_close | SYS_close_range | SYS_dup2 | SYS_dup3 | SYS_umount2 => keep_nothing(),
         SYS_prctl => confine(args[1]),
         SYS_setuid
         | SYS_setgid
@@ -177,7 +184,7 @@ fn raw_call(args: &Args) -> Answer {
 }
 
 extern "C" fn before_fork() {
-    all_real();
+    keep_nothing();
 }
 
 /// Looking a function up takes locks and memory, which a signal's handler or a child of `vfork` can't have.

@@ -8,7 +8,7 @@
 //! to read, write, lock or sync. It is swapped for a real one before any call that isn't answered here (`descriptors`).
 //!
 //! It calls the kernel directly, so it never meets its own hooks and leaves `errno` alone. It allocates nothing,
-//! and keeps a descriptor of its own only beside a placeholder. On other processors and C libraries it is empty.
+//! and keeps a descriptor of its own only beside a placeholder, or as `kept` says. On other processors and C libraries it is empty.
 #![cfg(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu"))]
 
 mod by_descriptor;
@@ -18,9 +18,11 @@ mod descriptors;
 mod entry;
 mod fd;
 mod hooks;
+mod kept;
 mod link;
 mod memory;
 mod missing;
+mod paths;
 mod place;
 mod process;
 mod reopen;

@@ -90,9 +90,13 @@ impl Link {
     }
 
     pub fn ring(&self) {
-        if self.shared.bell.load(Relaxed) == 0 && self.shared.bell.swap(1, SeqCst) == 0 {
-            let _ = futex::wake(&self.shared.bell, futex::Flags::empty(), 1);
-        }
+        ring_bell(self.shared);
+    }
+}
+
+pub fn ring_bell(shared: &Shared) {
+    if shared.bell.load(Relaxed) == 0 && shared.bell.swap(1, SeqCst) == 0 {
+        let _ = futex::wake(&shared.bell, futex::Flags::empty(), 1);
     }
 }
 

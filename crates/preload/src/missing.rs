@@ -76,7 +76,7 @@ pub fn load(name: &CStr) -> Option<usize> {
 }
 
 /// The C library's `syscall` would come back to our hook.
-fn call(number: c_long, args: Args) -> isize {
+pub fn bare_call(number: c_long, args: Args) -> isize {
     let result: isize;
     // SAFETY: the arguments are those that the program gave to the function of this call.
     unsafe {
@@ -89,6 +89,11 @@ fn call(number: c_long, args: Args) -> isize {
             options(nostack),
         );
     }
+    result
+}
+
+fn call(number: c_long, args: Args) -> isize {
+    let result = bare_call(number, args);
     if (-4095..0).contains(&result) { fail(Errno::from_raw_os_error(-result as i32)) } else { result }
 }
 

@@ -1,10 +1,9 @@
 //! A path, as a directory and a name in it.
 //!
-//! The kernel follows the directory's part for every call, mostly from its cache. So links, mounts, renames and
-//! the permissions along the way are as it would have them, and we keep nothing that could go stale.
+//! The directory's part is followed afresh for every call: by the kernel, or as far as may be by lent steps (`paths`).
 
 use std::ffi::CStr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -17,6 +16,8 @@ use shoal_ring::{Directory, Name};
 use crate::fd::Fd;
 use crate::link::is_stranger;
 use crate::memory::{Path, digits};
+use crate::missing::bare_call;
+use crate::process::home;
 
 /// Since Linux 6.8. With a number that may be reused, a new mount could pass for one whose node is paused.
 const UNIQUE_MOUNT: StatxFlags = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
@@ -25,8 +26,11 @@ pub struct Place<'a> {
     pub device: u64,
     pub dir: Directory,
     pub name: &'a [u8],
-    from: i32,
-    parent: &'a [u8],
+    /// The kernel has followed `prefix` from here to `base`, and we the `rest` from there to `dir`.
+    pub from: i32,
+    pub prefix: &'a [u8],
+    pub base: Directory,
+    pub rest: &'a [u8],
 }
 
 pub fn borrow<'a>(fd: i32) -> BorrowedFd<'a> {
@@ -41,6 +45,17 @@ pub fn identify(from: BorrowedFd, path: &CStr, how: AtFlags) -> Option<(u64, Dir
     let (device, kind) = (makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_mode.into());
     let inode = Directory { mount: found.stx_mnt_id, ino: found.stx_ino };
     (found.stx_mask & UNIQUE_MOUNT.bits() != 0).then_some((device, inode, FileType::from_raw_mode(kind)))
+}
+
+pub fn leads_to(fd: i32, inode: Directory) -> bool {
+    identify(borrow(fd), c"", AtFlags::empty()).is_some_and(|found| found.1 == inode)
+}
+
+/// With its device.
+#[inline(never)]
+pub fn directory_at(from: i32, path: &[u8]) -> Option<(u64, Directory)> {
+    let (device, dir, kind) = identify(borrow(from), Path::of(&[path])?.get(), AtFlags::empty())?;
+    (kind == FileType::Directory).then_some((device, dir))
 }
 
 /// A path to what `rest` leads to from `fd`. It takes no permission that `rest` itself doesn't.
@@ -58,10 +73,25 @@ pub fn path_of(fd: i32, rest: &[u8]) -> Option<Path> {
 
 /// Whether a directory's mount may be written to at this moment. The kernel tells no file system when that ends.
 ///
-/// We ask to set an ACL that is too short to be one. The kernel looks at the mount first and at the ACL next, and so
-/// never gets to the directory. `statmount` would tell too, but the filters of services and containers forbid that.
+/// The filters of services and containers forbid `statmount`. There we ask to set an ACL that is too short to be one.
+/// The kernel looks at the mount first and at the ACL next, and so never gets to the directory.
+pub fn is_writable(mount: u64, from: i32, dir: &[u8]) -> bool {
+    (!is_filtered()).then(|| is_writable_mount(mount)).flatten().unwrap_or_else(|| takes_an_acl(from, dir))
+}
+
+/// `None` for a mount that is detached, or in another namespace.
+fn is_writable_mount(mount: u64) -> Option<bool> {
+    const STATMOUNT: i64 = 457;
+    const BASICS: u64 = 3;
+    let (request, mut found) = ([24, mount, BASICS], [0u64; 10]);
+    let (asked, room) = ((&raw const request).expose_provenance(), (&raw mut found).expose_provenance());
+    let result = bare_call(STATMOUNT, [asked, room, size_of_val(&found), 0, 0, 0]);
+    // The superblock's flags, and then the mount's. In both, the lowest bit means read-only.
+    (result == 0 && found[1] & BASICS == BASICS).then_some((found[4] | found[8]) & 1 == 0)
+}
+
 #[inline(never)]
-pub fn is_writable(from: i32, dir: &[u8]) -> bool {
+fn takes_an_acl(from: i32, dir: &[u8]) -> bool {
     let refusal = |path: &Path| setxattr(path.get(), c"system.posix_acl_access", &[0], XattrFlags::empty());
     path_of(from, dir).as_ref().map(refusal) == Some(Err(Errno::INVAL))
 }
@@ -73,22 +103,38 @@ pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
 
 impl<'a> Place<'a> {
     /// `None` if it is known not to be on a mount that gives rings.
-    #[inline(never)]
     pub fn find(from: i32, path: &'a [u8]) -> Option<Self> {
+        Self::find_for(true, from, path)
+    }
+
+    /// The same, but also `None` if it can hardly be leased. The kernel would then walk its path twice.
+    pub fn find_leased(from: i32, path: &'a [u8]) -> Option<Self> {
+        Self::find_for(false, from, path)
+    }
+
+    #[inline(never)]
+    fn find_for(is_new: bool, from: i32, path: &'a [u8]) -> Option<Self> {
         let (parent, name) = split(path);
         // To follow a dot the kernel would check the directory's mode, which it may not keep during a lease.
         let parent = if parent == b"./" { &[] } else { parent };
         if !Name::is_valid(name) || from < 0 && from != libc::AT_FDCWD {
             return None;
         }
-        let (device, dir, kind) = identify(borrow(from), Path::of(&[parent])?.get(), AtFlags::empty())?;
-        (kind == FileType::Directory && !is_stranger(dir.mount)).then_some(Self {
-            device,
-            dir,
-            name,
-            from,
-            parent,
-        })
+        let watching =
+            home().filter(|_| !parent.is_empty()).and_then(|home| Some((home, home.paths.version()?)));
+        if let Some((home, version)) = watching {
+            let followed = home.follow(version, from, (parent, name));
+            if followed.is_some() || !is_new && !home.paths.may_be_leased(parent) {
+                return followed;
+            }
+        }
+        let (device, dir) = directory_at(from, parent).filter(|(_, dir)| !is_stranger(dir.mount))?;
+        let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[] };
+        home()
+            .filter(|home| !parent.is_empty() && home.may_have_ring_to(device))
+            .inspect(|home| home.paths.note_walk(parent));
+        watching.and_then(|(home, version)| home.learn(version, &place));
+        Some(place)
     }
 
     pub fn get(&self) -> (Directory, &'a [u8]) {
@@ -96,18 +142,18 @@ impl<'a> Place<'a> {
     }
 
     pub fn is_writable(&self) -> bool {
-        is_writable(self.from, self.parent)
+        is_writable(self.dir.mount, self.from, self.prefix)
     }
 
-    /// Of the directory.
+    /// Of the base.
     #[inline(always)]
     pub fn path(&self) -> Option<Path> {
-        path_of(self.from, self.parent)
+        path_of(self.from, self.prefix)
     }
 
-    /// An `O_PATH` descriptor of the directory, with the lowest free number.
-    pub fn open_directory(&self) -> Option<Fd> {
-        let (from, parent) = (borrow(self.from), self.parent);
+    /// An `O_PATH` descriptor of the base, with the lowest free number.
+    pub fn open_base(&self) -> Option<Fd> {
+        let (from, parent) = (borrow(self.from), self.prefix);
         let open = |path: &CStr| openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         let opened = if !parent.is_empty() {
             open(Path::of(&[parent])?.get())
@@ -116,9 +162,7 @@ impl<'a> Place<'a> {
         } else {
             open_tree(from, c"", OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::OPEN_TREE_CLOEXEC)
         };
-        let is_same =
-            |dir: &Fd| identify(dir.as_fd(), c"", AtFlags::empty()).is_some_and(|it| it.1 == self.dir);
-        opened.map(Fd::new).ok().filter(is_same)
+        opened.map(Fd::new).ok().filter(|base| leads_to(base.number(), self.base))
     }
 }
 

@@ -17,8 +17,10 @@ use shoal_ring::{FILES, Shared};
 
 use crate::descriptors::Descriptor;
 use crate::entry::Answer;
+use crate::kept::Kept;
 use crate::link::Link;
-use crate::memory::signal_mask;
+use crate::memory::{Path, signal_mask};
+use crate::paths::Paths;
 use crate::stack::Stack;
 
 /// The mounts that one process may have rings to.
@@ -45,8 +47,9 @@ pub struct Home {
     pub rings: [AtomicPtr<Shared>; LINKS],
     pub devices: [AtomicU64; LINKS],
     pub placeholders: AtomicU32,
-    /// Anchors are marked too.
+    /// Anchors and kept descriptors are marked too.
     pub is_placeholder: [AtomicBool; DESCRIPTORS],
+    pub paths: Paths,
     process: UnsafeCell<MaybeUninit<Process>>,
     /// For whoever holds the lock.
     stack: Stack,
@@ -56,6 +59,9 @@ pub struct Process {
     pub home: &'static Home,
     pub links: [Option<Link>; LINKS],
     pub descriptors: [Option<Descriptor>; 2 * FILES],
+    /// For each of those, the path from its anchor to its directory.
+    pub ways: [Path; 2 * FILES],
+    pub kept: Kept,
 }
 
 /// `None` until the process has made files on a Shoal mount.
@@ -91,6 +97,12 @@ impl Home {
     /// A call on another file system mustn't queue for the lock, whose holder may be waiting for a node.
     pub fn may_have_ring_to(&self, device: u64) -> bool {
         self.devices.iter().any(|ours| ours.load(Relaxed) == device)
+    }
+
+    pub fn ring_to(&self, device: u64) -> Option<&'static Shared> {
+        let rings = self.rings.iter().zip(&self.devices).filter(|(_, ours)| ours.load(Acquire) == device);
+        // SAFETY: none is ever unmapped.
+        rings.filter_map(|(ring, _)| unsafe { ring.load(Acquire).as_ref() }).find(|ring| ring.is_kept())
     }
 
     /// `None` in a child of `vfork`.
@@ -132,6 +144,8 @@ impl Home {
         unsafe {
             (&raw mut (*process).home).write(self);
             (&raw mut (*process).descriptors).write([None; _]);
+            (&raw mut (*process).kept).write(Kept::default());
+            (&raw mut (*process).ways).write_bytes(0, 1);
             (0..LINKS).for_each(|at| (&raw mut (*process).links[at]).write(None));
         }
         self.pid.store(pid, Relaxed);
@@ -171,6 +185,7 @@ pub fn turn_off() -> Answer {
 pub fn give_up_leases() -> Answer {
     home()?.with(|process| {
         process.make_all_real();
+        process.close_kept();
         process.forget_leases();
         None
     })

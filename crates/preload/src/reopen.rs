@@ -44,7 +44,8 @@ fn announcing<T>(shared: &Shared, step: Swap, work: impl FnOnce() -> T) -> T {
     outcome
 }
 
-pub fn reopen(link: &Link, descriptor: &Descriptor) -> Result<Reopened, Errno> {
+/// `way` leads from the anchor to the file's directory.
+pub fn reopen(link: &Link, descriptor: &Descriptor, way: &[u8]) -> Result<Reopened, Errno> {
     let (blank, File { ino, name, .. }) = (borrow(descriptor.fd), link.writer.file(descriptor.slot));
     let is_it = |from: BorrowedFd, path: &_| {
         let found = identify(from, path, AtFlags::SYMLINK_NOFOLLOW);
@@ -58,10 +59,11 @@ pub fn reopen(link: &Link, descriptor: &Descriptor) -> Result<Reopened, Errno> {
         is_it(real.as_fd(), c"").then_some(real).ok_or(Errno::STALE)
     };
     let by_name = || {
+        let way = &way[way.iter().take_while(|byte| **byte == b'/').count()..];
         let (from, up) =
             if descriptor.is_anchored() { (borrow(descriptor.anchor), "") } else { (blank, "../") };
         // Opening something else could do harm. If it is swapped in after this look, at least we won't wait for it.
-        let name = Path::of(&[up.as_bytes(), name.get()]).filter(|name| is_it(from, name.get()))?;
+        let name = Path::of(&[up.as_bytes(), way, name.get()]).filter(|name| is_it(from, name.get()))?;
         open(from, &name, OFlags::NONBLOCK).ok()
     };
     // This waits if another process has a lease on the file, until that has given it up.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use shoal_format::limits::MAX_NAME;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS};
+use crate::{Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS, STEPS, StepSlot};
 
 /// With [`crate::MAX_TAKEN`] names in it, one vacant name in 400 seems to be taken.
 const FILTER_WORDS: usize = MAX_TAKEN / NAMES_IN_A_WORD;
@@ -72,6 +72,10 @@ pub struct Shared {
     pub keeper: AtomicU32,
     /// The program's: a [`Swap`], or 0.
     pub swap: AtomicU64,
+    /// The program's: whether it has a use for steps, and a directory to which it lacks them.
+    pub uses_paths: AtomicU32,
+    pub wanted_path: AtomicU64,
+    pub steps: [StepSlot; STEPS],
     places: [LeaseSlot; PLACES],
     pub words: [AtomicU64; RING_WORDS],
     /// The program's: the slots whose files it has open only for reading. Those may be run.
@@ -129,6 +133,10 @@ impl Gate {
 
     pub fn open(openings: u64, position: u64) -> Self {
         Self((openings << 25) | (position % Self::POSITIONS))
+    }
+
+    pub fn openings(self) -> u64 {
+        self.0 >> 25
     }
 
     pub fn is_shut(self) -> bool {
@@ -215,13 +223,13 @@ impl Name {
 }
 
 #[repr(C)]
-struct SharedName {
+pub(crate) struct SharedName {
     len: AtomicU64,
     words: [AtomicU64; (MAX_NAME + 1) / 8],
 }
 
 impl SharedName {
-    fn get(&self) -> Name {
+    pub fn get(&self) -> Name {
         let mut name = Name { len: self.len.load(Relaxed) as u8, bytes: [0; _] };
         let used = self.words.iter().take(usize::from(name.len).div_ceil(8));
         for (bytes, word) in name.bytes.as_chunks_mut().0.iter_mut().zip(used) {
@@ -230,7 +238,7 @@ impl SharedName {
         name
     }
 
-    fn set(&self, name: &Name) {
+    pub fn set(&self, name: &Name) {
         self.len.store(name.len.into(), Relaxed);
         for (word, bytes) in self.words.iter().zip(name.bytes.as_chunks().0) {
             word.store(u64::from_ne_bytes(*bytes), Relaxed);

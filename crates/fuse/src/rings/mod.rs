@@ -34,7 +34,7 @@ use crate::credentials::Thread;
 use crate::owners::Asker;
 use crate::revoker::Revoker;
 
-/// Each has two threads, and 4.4 MiB. A program that gets none uses the mount.
+/// Each has two threads, and 4.7 MiB. A program that gets none uses the mount.
 const MAX_RINGS: usize = 256;
 const MAX_RINGS_OF_USER: usize = 64;
 

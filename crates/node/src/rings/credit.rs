@@ -43,6 +43,7 @@ impl State {
             }
             if !ring.has_leases() {
                 ring.shared.deadline.store(0, Relaxed);
+                ring.steps.end(&ring.shared, EVERYWHERE, |_, _| true);
             }
             if ring.names.is_empty() { self.take_back_inos(at) } else { self.lend_inos(at) }
         }

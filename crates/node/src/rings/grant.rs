@@ -21,11 +21,21 @@ use crate::txn::{Effect, Step, Txn};
 const NAMES_AHEAD: usize = 256;
 
 /// Who is to hold a lease.
+#[derive(Clone)]
 pub struct Applicant {
     pub maker: Maker,
     /// The supplementary ones.
     pub groups: Vec<u32>,
     pub umask: u16,
+}
+
+impl Applicant {
+    pub(super) fn may(&self, txn: &mut Txn, access: u16, dir: &File) -> Step<bool> {
+        let groups = self.groups.iter().copied().chain([self.maker.gid]).collect();
+        let caller = Caller { uid: self.maker.uid, groups, reads_everything: false, ..Caller::ROOT };
+        let acl = dir.xattr(txn, ACCESS_ACL)?;
+        Ok(self.maker.is_root || caller.may(access, dir, acl.as_deref()))
+    }
 }
 
 /// A lease that its program doesn't know of yet. First the kernel must drop the directory's attributes.
@@ -70,15 +80,18 @@ impl Ring {
     pub fn confirm(&self, Offer(wish): Offer) {
         self.with(|state, at| {
             let ring = &mut state.rings.all[at];
-            if ring.names.in_slot(wish.slot()).is_some_and(|lease| lease.serial == wish.serial()) {
+            if let Some(lease) = ring.names.in_slot(wish.slot()).filter(|lease| lease.serial == wish.serial())
+            {
+                let dir = lease.keys.start.ino;
                 ring.shared.lease(wish.slot()).serial.store(wish.serial(), SeqCst);
+                state.lend_steps(at, dir);
             }
         });
     }
 }
 
 /// Takes a lock only if it is held and not recalled. An operation that has waited could otherwise pass a recall.
-fn borrow(txn: &mut Txn, keys: &KeyRange, intent: Intent) -> bool {
+pub(super) fn borrow(txn: &mut Txn, keys: &KeyRange, intent: Intent) -> bool {
     txn.state.locks.use_now(keys, intent, None, txn.now).is_some() && txn.try_lock(keys.clone(), intent)
 }
 
@@ -88,7 +101,7 @@ fn plan(
     wish: Wish,
     dir: Ino,
     name: &[u8],
-    Applicant { maker, groups, umask }: &Applicant,
+    applicant @ Applicant { maker, umask, .. }: &Applicant,
 ) -> Step<Option<(NameLease, Vec<Key>)>> {
     if !Name::is_valid(name) || !borrow(txn, &range::body(dir), Intent::Stamp) {
         return Ok(None);
@@ -100,12 +113,8 @@ fn plan(
         !txn.scan(&range::kind(dir, Kind::Stamp), 1)?.is_empty()
     };
     // The kernel judged the directory as it was a moment ago.
-    let groups = groups.iter().copied().chain([maker.gid]).collect();
-    let caller = Caller { uid: maker.uid, groups, reads_everything: false, ..Caller::ROOT };
-    let acl = parent.xattr(txn, ACCESS_ACL)?;
     // A lease shows names: its bound is one, and its filter tells of the rest. So the maker must be allowed to list them.
-    let may =
-        maker.is_root || caller.may(Caller::READ | Caller::WRITE | Caller::SEARCH, &parent, acl.as_deref());
+    let may = applicant.may(txn, Caller::READ | Caller::WRITE | Caller::SEARCH, &parent)?;
     if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }
@@ -117,7 +126,17 @@ fn plan(
     let terms = Terms { dir: dir.0, low, high, maker: *maker, gid, umask: umask & 0o777 };
     let (slot, serial, is_joint) = (wish.slot(), wish.serial(), parent.is_joint);
     Ok(Some((
-        NameLease { slot, serial, terms, keys, is_joint, began: txn.now, used: txn.now, looks: 0 },
+        NameLease {
+            slot,
+            serial,
+            terms,
+            applicant: applicant.clone(),
+            keys,
+            is_joint,
+            began: txn.now,
+            used: txn.now,
+            looks: 0,
+        },
         taken,
     )))
 }

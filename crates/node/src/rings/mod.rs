@@ -16,6 +16,7 @@ mod credit;
 mod drain;
 mod grant;
 mod names;
+mod steps;
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::Ordering::SeqCst;
@@ -28,6 +29,7 @@ use shoal_ring::{Cost, FILES, Gate, Shared};
 
 pub use self::grant::{Applicant, Offer};
 use self::names::{Directories, EVERYWHERE, NameLease, Names, directories};
+use self::steps::Steps;
 use crate::Node;
 use crate::state::State;
 
@@ -67,6 +69,7 @@ struct Lessee {
     /// Taken from the node's unused ones, for its next files.
     inos: Range<Ino>,
     names: Names,
+    steps: Steps,
     files: [Option<Box<LeasedFile>>; FILES],
 }
 
@@ -116,6 +119,7 @@ impl Rings {
         self.all.iter().any(|ring| {
             ring.has_inos_in(keys)
                 || ring.names.overlapping(keys).next().is_some()
+                || ring.steps.overlapping(keys).next().is_some()
                 || ring.files.iter().flatten().any(|file| file.overlaps(keys))
         })
     }
@@ -126,6 +130,7 @@ impl Rings {
             let names = ring.names.overlapping(keys).flat_map(NameLease::ranges);
             let files = ring.files.iter().flatten().filter(|file| file.overlaps(keys));
             names
+                .chain(ring.steps.overlapping(keys))
                 .chain(files.map(|leased| range::whole(Ino(leased.file.ino))))
                 .chain(ring.has_inos_in(keys).then(|| range::inodes(ring.inos.clone())))
         })
@@ -144,7 +149,9 @@ impl Rings {
                 leases.for_each(|lease| ring.shared.lease(lease.slot).take(&key.rest));
                 // A transaction that changes a directory's names changes nothing else of it but its times and link count.
                 let changes_names = || written.clone().any(|key| (key.ino, key.kind) == (ino, Kind::Entry));
-                ring.end_names(ino..=ino, |_| kind == Kind::Xattr || kind == Kind::Inode && !changes_names());
+                let is_over = || kind == Kind::Xattr || kind == Kind::Inode && !changes_names();
+                ring.end_names(ino..=ino, |_| is_over());
+                ring.steps.end(&ring.shared, ino..=ino, |_, _| is_over());
             }
         }
     }
@@ -255,6 +262,7 @@ impl State {
     fn end_leases_of(&mut self, at: usize, keys: &KeyRange) {
         let ring = &mut self.rings.all[at];
         ring.end_files(|file| file.overlaps(keys));
+        ring.steps.end(&ring.shared, directories(keys), |dir, _| range::overlap(&range::body(dir), keys));
         // Or it would be given the same numbers again.
         if ring.has_inos_in(keys) {
             ring.end_names(EVERYWHERE, |_| true);
@@ -286,6 +294,7 @@ impl State {
         ring.shared.gate.fetch_or(Gate::SHUT, SeqCst);
         ring.is_open = false;
         ring.end_names(EVERYWHERE, |_| true);
+        ring.steps.end(&ring.shared, EVERYWHERE, |_, _| true);
         let open = std::mem::take(&mut ring.files).into_iter().flatten().filter(|leased| leased.is_open);
         self.take_back_inos(at);
         open.for_each(|leased| self.close(Ino(leased.file.ino)));
@@ -323,6 +332,7 @@ impl Node {
                 limit,
                 inos,
                 names,
+                steps: Steps::default(),
                 files,
             };
             state.rings.all.push(ring);
@@ -354,6 +364,10 @@ impl Ring {
             state.rings.all[at].end_names(EVERYWHERE, |lease| {
                 now - lease.began > LONGEST_LEASE || !lease.is_joint && now - lease.used > IDLE_LEASE
             });
+            let ring = &mut state.rings.all[at];
+            ring.steps.end(&ring.shared, EVERYWHERE, |_, judged| now - judged > LONGEST_LEASE);
+            let wanted = ring.shared.wanted_path.swap(0, SeqCst);
+            state.lend_steps(at, Ino(wanted));
         });
     }
 

@@ -8,6 +8,8 @@ use shoal_format::key::range;
 use shoal_format::{Ino, KeyRange};
 use shoal_ring::Terms;
 
+use super::Applicant;
+
 pub type Directories = RangeInclusive<Ino>;
 
 pub const EVERYWHERE: Directories = Ino(0)..=Ino(u64::MAX);
@@ -16,7 +18,7 @@ pub fn directories(keys: &KeyRange) -> Directories {
     keys.start.ino..=keys.end.ino.max(keys.start.ino)
 }
 
-fn places(dirs: Directories) -> RangeInclusive<(Ino, usize)> {
+pub fn places(dirs: Directories) -> RangeInclusive<(Ino, usize)> {
     (*dirs.start(), 0)..=(*dirs.end(), usize::MAX)
 }
 
@@ -24,6 +26,7 @@ pub struct NameLease {
     pub slot: usize,
     pub serial: u32,
     pub terms: Terms,
+    pub applicant: Applicant,
     pub keys: KeyRange,
     pub is_joint: bool,
     pub began: Instant,

@@ -292,6 +292,8 @@ scenarios! {
         the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function: "--nodes 1 --servers 1",
         permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
         nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
+        a_long_series_of_files_needs_no_request: "--nodes 2 --servers 1 --set lease=30s",
+        a_path_that_the_library_follows_obeys_every_change: "--nodes 2 --servers 1",
         what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",
         a_full_volume_refuses_the_call_that_does_not_fit: "--nodes 2 --servers 1 --size 128MiB",
         archivers_go_through_the_ring_and_leave_the_same_tree: "--nodes 2 --servers 1",

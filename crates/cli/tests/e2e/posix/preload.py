@@ -224,6 +224,65 @@ def the_kernel_keeps_nothing_that_a_ring_changes():
             os.open(f"{other}/z{len(maker)}{maker == other}", NEW)
 
 
+def series(top):
+    """Long enough for the library to follow this path by itself."""
+    os.makedirs(top, exist_ok=True)
+    for _ in range(50):
+        os.close(fast(top)[0])
+
+
+def a_long_series_of_files_needs_no_request():
+    def waits():
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+
+    def descriptors():
+        return {number for number in range(4096) if plain.fcntl(number, fcntl.F_GETFD) >= 0}
+
+    os.chdir(M[0])
+    own = descriptors()
+    for top in f"{M[0]}/a/b/c/d", "./e//f/g":
+        series(top)
+        before = waits()
+        for number in range(300):
+            write(path := f"{top}/z{number}", b"x"), os.chmod(path, 0o600), os.setxattr(path, "user.a", b"1")
+        assert waits() - before < 300, waits() - before
+        same(read(f"{there(os.path.abspath(top))}/z299"), b"x")
+    fd, path = fast(top)
+    os.fsync(fd), same(os.readlink(f"/proc/self/fd/{fd}"), os.path.abspath(path)), os.close(fd)
+    # What it keeps meanwhile gives way to the program.
+    series(top)
+    with fails("EBADF"):
+        os.close(min(descriptors() - own))
+    same(descriptors(), own)
+
+
+def a_path_that_the_library_follows_obeys_every_change():
+    def after(change, error):
+        series(deep := f"{(above := f'{top}/{os.getpid()}-{next(serials)}')}/b/c")
+        change(above)
+        with fails(error):
+            write(f"{deep}/z")
+
+    def closed_or_moved():
+        shut = struct.pack("<I" + "HHi" * 5, 2, 1, 6, -1, 2, 7, 7, 4, 7, -1, 16, 7, -1, 32, 7, -1)
+        for where in str, there:
+            after(lambda it: os.chmod(where(it), 0o600), "EACCES")
+            after(lambda it: os.setxattr(where(it), "system.posix_acl_access", shut), "EACCES")
+            after(lambda it: os.rename(where(it), where(f"{it}-moved")), "ENOENT")
+            after(lambda it: os.rename(where(f"{it}/b/c"), where(f"{it}/c")), "ENOENT")
+
+    def covered():
+        checked(plain.unshare(0x20000)), checked(plain.mount(None, b"/", None, 1 << 18 | 1 << 14, None))
+        after(lambda it: checked(plain.mount(b"none", it.encode(), b"tmpfs", 0, None)), "ENOENT")
+        after(lambda _: checked(plain.mount(None, M[0].encode(), None, 32 | 4096 | 1, None)), "EROFS")
+
+    top = directory("top")
+    as_user(1001, closed_or_moved), Child(covered).result()
+    os.symlink(top, "link"), series("link/linked"), os.unlink("link")
+    with fails("ENOENT"):
+        write("link/linked/z")
+
+
 def a_descriptor_becomes_real_wherever_its_file_has_gone():
     def through_socket(fd):
         ours, theirs = socket.socketpair()

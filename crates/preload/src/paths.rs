@@ -1,0 +1,135 @@
+//! Follows the part of a path that lies within a mount by the steps that its node has lent, and so with no request.
+//!
+//! The kernel still follows the *prefix*, which leads to the mount. And the node can't know what is mounted where. So a step
+//! is taken only if the kernel's own walk has been seen to take it, since the process's table of mounts last changed.
+//! Nothing here takes the process's lock.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use shoal_ring::{Directory, STEPS, hash};
+
+use crate::link::{Machine, ring_bell};
+use crate::place::{Place, borrow, directory_at};
+use crate::process::Home;
+
+/// For other threads' polls to end.
+const SPINS: u32 = 64;
+const LENGTHS: u64 = 1 << 16;
+
+/// All zeros knows no path.
+pub struct Paths {
+    /// A descriptor of the table of mounts, or 0.
+    table: AtomicI32,
+    /// Counts its changes. Only one poll hears of each, so this is behind while any thread is `polling`.
+    version: AtomicU64,
+    polling: AtomicU32,
+    /// The [`fingerprint`] of the last prefix, and of the last path by which the kernel found a new file's directory.
+    prefix: AtomicU64,
+    last_walked: AtomicU64,
+    /// For each place of a step, the [`proof`] that nothing was mounted there.
+    proofs: [AtomicU64; STEPS],
+}
+
+fn fingerprint(path: &[u8]) -> u64 {
+    hash(path, 0) / LENGTHS * LENGTHS + path.len() as u64
+}
+
+fn proof(mount: u64, version: u64, dir: u64) -> u64 {
+    hash([mount, version].map(u64::to_ne_bytes).as_flattened(), dir)
+}
+
+impl Paths {
+    pub fn watch(&self, table: Option<i32>) {
+        self.version.fetch_add(1, SeqCst);
+        self.table.store(table.unwrap_or(0), SeqCst);
+    }
+
+    pub fn is_watching(&self) -> bool {
+        self.table.load(Relaxed) != 0
+    }
+
+    /// That of the table of mounts, if it can be told.
+    pub fn version(&self) -> Option<u64> {
+        let table = Some(self.table.load(SeqCst)).filter(|table| *table != 0)?;
+        let mut events =
+            [PollFd::from_borrowed_fd(borrow(table), PollFlags::IN | PollFlags::OUT | PollFlags::PRI)];
+        self.polling.fetch_add(1, SeqCst);
+        // An ordinary file that had taken its number unseen would be writable too.
+        if poll(&mut events, Some(&Timespec::default())).is_err() || events[0].revents() != PollFlags::IN {
+            self.version.fetch_add(1, SeqCst);
+        }
+        self.polling.fetch_sub(1, SeqCst);
+        (0..SPINS).inspect(|_| std::hint::spin_loop()).find(|_| self.polling.load(SeqCst) == 0)?;
+        Some(self.version.load(SeqCst)).filter(|_| self.is_watching())
+    }
+
+    pub fn note_walk(&self, parent: &[u8]) {
+        self.last_walked.store(fingerprint(parent), Relaxed);
+    }
+
+    /// Whether a path with no steps may still lead to a lease, as by a link or `..`.
+    pub fn may_be_leased(&self, parent: &[u8]) -> bool {
+        self.last_walked.load(Relaxed) == fingerprint(parent)
+    }
+}
+
+impl Home {
+    /// `None` leaves it to the kernel.
+    pub fn follow<'a>(
+        &self,
+        version: u64,
+        from: i32,
+        (parent, name): (&'a [u8], &'a [u8]),
+    ) -> Option<Place<'a>> {
+        let last = self.paths.prefix.load(Relaxed);
+        let known = parent.split_at_checked((last % LENGTHS) as usize).filter(|it| fingerprint(it.0) == last);
+        let (prefix, rest) = known.unwrap_or((&[], parent));
+        if prefix.is_empty() && rest.starts_with(b"/") {
+            return None;
+        }
+        let (device, base) = directory_at(from, prefix)?;
+        let is_bare =
+            |place: usize, dir| self.paths.proofs[place].load(Relaxed) == proof(base.mount, version, dir);
+        let ino = self.ring_to(device)?.follow(&Machine, base.ino, rest, is_bare)?;
+        Some(Place { device, dir: Directory { ino, ..base }, name, from, prefix, base, rest })
+    }
+
+    /// For a place that the kernel has found, by a walk that began after the table of mounts had this `version`.
+    pub fn learn(
+        &self,
+        version: u64,
+        &Place { device, dir, from, prefix: parent, .. }: &Place,
+    ) -> Option<()> {
+        let shared = self.ring_to(device)?;
+        let mut ends = (0..=parent.len())
+            .filter(|end| end.checked_sub(1).map_or(parent[0] != b'/', |at| parent[at] == b'/'));
+        let on_mount = |end| {
+            Some((
+                end,
+                directory_at(from, &parent[..end]).filter(|it| it.0 == device && it.1.mount == dir.mount)?.1,
+            ))
+        };
+        let (end, base) = ends.find_map(on_mount)?;
+        let (prefix, rest) = parent.split_at(end);
+        self.paths.prefix.store(fingerprint(prefix), Relaxed);
+        // The same steps must be found twice, since a directory may be moved meanwhile.
+        let gate = shared.gate().openings();
+        if shared.follow(&Machine, base.ino, rest, |_, _| true) == Some(dir.ino) {
+            shared.follow(&Machine, base.ino, rest, |place, ino| {
+                let is_same = shared.gate().openings() == gate;
+                is_same
+                    .then(|| self.paths.proofs[place].store(proof(dir.mount, version, ino), Relaxed))
+                    .is_some()
+            });
+        } else {
+            shared.uses_paths.store(1, Relaxed);
+            // The first time, a new lease may be about to bring them.
+            if shared.wanted_path.swap(dir.ino, SeqCst) == dir.ino {
+                ring_bell(shared);
+            }
+        }
+        Some(())
+    }
+}
