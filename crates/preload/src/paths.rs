@@ -25,8 +25,8 @@ pub struct Paths {
     /// Counts its changes. Only one poll hears of each, so this is behind while any thread is `polling`.
     version: AtomicU64,
     polling: AtomicU32,
-    /// The [`fingerprint`] of the last prefix, and of the last path by which the kernel found a new file's directory.
-    prefix: AtomicU64,
+    /// The [`fingerprint`] of the last few prefixes, and of the last path by which the kernel found a new file's directory.
+    prefixes: [AtomicU64; 4],
     last_walked: AtomicU64,
     /// For each place of a step, the [`proof`] that nothing was mounted there.
     proofs: [AtomicU64; STEPS],
@@ -65,6 +65,13 @@ impl Paths {
         Some(self.version.load(SeqCst)).filter(|_| self.is_watching())
     }
 
+    fn note_prefix(&self, prefix: &[u8]) {
+        let new = fingerprint(prefix);
+        if !prefix.is_empty() && self.prefixes.iter().all(|old| old.load(Relaxed) != new) {
+            self.prefixes.iter().fold(new, |newer, old| old.swap(newer, Relaxed));
+        }
+    }
+
     pub fn note_walk(&self, parent: &[u8]) {
         self.last_walked.store(fingerprint(parent), Relaxed);
     }
@@ -76,15 +83,17 @@ impl Paths {
 }
 
 impl Home {
-    /// `None` leaves it to the kernel.
+    /// `None` if the path isn't known to lead to a ring's mount, and `Some(None)` if a step is lacking there.
     pub fn follow<'a>(
         &self,
         version: u64,
         from: i32,
         (parent, name): (&'a [u8], &'a [u8]),
-    ) -> Option<Place<'a>> {
-        let last = self.paths.prefix.load(Relaxed);
-        let known = parent.split_at_checked((last % LENGTHS) as usize).filter(|it| fingerprint(it.0) == last);
+    ) -> Option<Option<Place<'a>>> {
+        let split = |last: u64| {
+            parent.split_at_checked((last % LENGTHS) as usize).filter(|it| fingerprint(it.0) == last)
+        };
+        let known = self.paths.prefixes.iter().find_map(|last| split(last.load(Relaxed)));
         let (prefix, rest) = known.unwrap_or((&[], parent));
         if prefix.is_empty() && rest.starts_with(b"/") {
             return None;
@@ -92,8 +101,8 @@ impl Home {
         let (device, base) = directory_at(from, prefix)?;
         let is_bare =
             |place: usize, dir| self.paths.proofs[place].load(Relaxed) == proof(base.mount, version, dir);
-        let ino = self.ring_to(device)?.follow(&Machine, base.ino, rest, is_bare)?;
-        Some(Place { device, dir: Directory { ino, ..base }, name, from, prefix, base, rest })
+        let ino = self.ring_to(device)?.follow(&Machine, base.ino, rest, is_bare);
+        Some(ino.map(|ino| Place { device, dir: Directory { ino, ..base }, name, from, prefix, base, rest }))
     }
 
     /// For a place that the kernel has found, by a walk that began after the table of mounts had this `version`.
@@ -113,7 +122,7 @@ impl Home {
         };
         let (end, base) = ends.find_map(on_mount)?;
         let (prefix, rest) = parent.split_at(end);
-        self.paths.prefix.store(fingerprint(prefix), Relaxed);
+        self.paths.note_prefix(prefix);
         // The same steps must be found twice, since a directory may be moved meanwhile.
         let gate = shared.gate().openings();
         if shared.follow(&Machine, base.ino, rest, |_, _| true) == Some(dir.ino) {

@@ -122,11 +122,11 @@ impl<'a> Place<'a> {
         }
         let watching =
             home().filter(|_| !parent.is_empty()).and_then(|home| Some((home, home.paths.version()?)));
-        if let Some((home, version)) = watching {
-            let followed = home.follow(version, from, (parent, name));
-            if followed.is_some() || !is_new && !home.paths.may_be_leased(parent) {
-                return followed;
-            }
+        if let Some((home, version)) = watching
+            && let Some(followed) = home.follow(version, from, (parent, name))
+            && (followed.is_some() || !is_new && !home.paths.may_be_leased(parent))
+        {
+            return followed;
         }
         let (device, dir) = directory_at(from, parent).filter(|(_, dir)| !is_stranger(dir.mount))?;
         let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[] };
