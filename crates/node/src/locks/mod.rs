@@ -136,6 +136,11 @@ impl Locks {
         self.use_despite_recalls(keys, intent, now)
     }
 
+    /// Even if we are to keep them shared.
+    pub fn are_recalled(&self, keys: &KeyRange) -> bool {
+        self.recalls.forbid(keys, Intent::Write)
+    }
+
     fn use_despite_recalls(&mut self, keys: &KeyRange, intent: Intent, now: Instant) -> Option<Mode> {
         let (mut from, mut weakest) = (keys.start.clone(), Mode::Exclusive);
         loop {

@@ -71,7 +71,10 @@ impl State {
             let mut below = None::<File>;
             for _ in 0..DEEPEST {
                 let ino = below.as_ref().map_or(dir, |below| below.parent);
-                if !borrow(txn, &range::body(ino), Intent::Pass) {
+                // A recall ends what has been lent only as it arrives.
+                if txn.state.locks.are_recalled(&range::body(ino))
+                    || !borrow(txn, &range::body(ino), Intent::Pass)
+                {
                     break;
                 }
                 let here = File::load_dir(txn, ino, Intent::Pass)?;
