@@ -149,6 +149,14 @@ scenarios! {
         a_starved_lookup_keeps_no_former_name_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
     }
+    loans {
+        a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
+    }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
         a_counter_under_a_lock_is_never_stale_beside_other_stores: "--nodes 3",
@@ -260,6 +268,12 @@ scenarios! {
         gigabytes_of_paths_take_little_memory: "--nodes 2 --servers 1",
         many_deep_trees_are_searched_a_few_at_a_time: "--nodes 2 --servers 1",
         a_path_that_is_too_deep_is_refused_only_to_those_who_would_be_given_it: "--nodes 2 --servers 1",
+    }
+    attributes {
+        random_queries_and_their_tables_match_a_walk_under_churn_and_a_failover: "--nodes 3 --set page_bytes=256 \
+            --set rest_time=0s --set node_cache_bytes=0 --set search_tried_files=4 --set merge_delay=20ms",
+        a_directory_that_nodes_share_has_the_time_that_stat_gives: "--nodes 2 --servers 1 --set busy_time=1h \
+            --set commit_interval=1h --set lock_idle_time=1h",
     }
     queries {
         random_queries_match_a_walk_while_the_index_is_compacted: "--nodes 3 --servers 1 --set page_bytes=256 \
