@@ -22,6 +22,7 @@ mod old_disks;
 mod posix;
 mod python;
 mod releases;
+mod requests;
 mod run;
 mod search;
 mod size;
