@@ -149,6 +149,14 @@ scenarios! {
         a_starved_lookup_keeps_no_former_name_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
     }
+    loans {
+        a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
+    }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
         a_counter_under_a_lock_is_never_stale_beside_other_stores: "--nodes 3",
@@ -220,6 +228,7 @@ scenarios! {
         a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
     }
     setters {
+        a_reader_fails_no_starved_create_that_only_writes: "--nodes 2 --set lock_idle_time=1h",
         an_append_waits_for_a_starved_caller_that_the_mount_cannot_see: "--nodes 2",
         callers_that_the_mount_cannot_see_change_files_as_usual: "--nodes 2",
         an_append_waits_for_a_starved_link: "--nodes 2 --set lock_idle_time=1h",
@@ -298,6 +307,8 @@ scenarios! {
         the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function: "--nodes 1 --servers 1",
         permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
         nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
+        a_long_series_of_files_needs_no_request: "--nodes 2 --servers 1 --set lease=30s",
+        a_path_that_the_library_follows_obeys_every_change: "--nodes 2 --servers 1",
         what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",
         a_full_volume_refuses_the_call_that_does_not_fit: "--nodes 2 --servers 1 --size 128MiB",
         archivers_go_through_the_ring_and_leave_the_same_tree: "--nodes 2 --servers 1",
