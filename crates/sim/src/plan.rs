@@ -44,6 +44,9 @@ pub const RING_SEEDS: Range<u64> = 1 << 33..1 << 34;
 /// In these seeds an operator makes, reads and deletes snapshots.
 pub const SNAPSHOT_SEEDS: Range<u64> = 1 << 32..RING_SEEDS.start;
 
+/// In these seeds a search's first hits are found in a task of their own.
+pub const CROWDED_SEEDS: Range<u64> = 1 << 31..SNAPSHOT_SEEDS.start;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -88,6 +91,7 @@ impl Plan {
                 network_delay: micros(random, &[50, 500, 500, 5000]),
                 disk_delay: micros(random, &[50, 2000, 2000, 20_000]),
                 task_delay: micros(random, &[0, 1000, 20_000]),
+                is_crowded: CROWDED_SEEDS.contains(&seed),
             },
             disks: if fills { 1 } else { random.random_range(1..=3) },
             disk_bytes: if fills { 64 * MIB } else { one_of(random, &[256 * MIB, 1 << 30, 1 << 51]) },

@@ -68,12 +68,19 @@ pub struct Physics {
     pub disk_delay: Duration,
     /// One ready task in a hundred is first kept waiting, as by a busy processor.
     pub task_delay: Duration,
+    /// Whether a search's first hits are found in a task of their own, as on a real machine.
+    pub is_crowded: bool,
 }
 
 impl Default for Physics {
     fn default() -> Self {
         let micros = Duration::from_micros;
-        Self { network_delay: micros(300), disk_delay: micros(1000), task_delay: micros(1000) }
+        Self {
+            network_delay: micros(300),
+            disk_delay: micros(1000),
+            task_delay: micros(1000),
+            is_crowded: false,
+        }
     }
 }
 

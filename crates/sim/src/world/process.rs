@@ -184,6 +184,10 @@ impl Host for Process {
         Instant::from_nanos(self.epoch + self.world.now() * self.rate / 1000)
     }
 
+    fn can_be_crowded(&self) -> bool {
+        self.world.physics.is_crowded
+    }
+
     fn wall_time(&self) -> Timestamp {
         Timestamp(1_800_000_000_000_000_000 + i128::from(self.world.now()) + self.state.lock().wall_offset)
     }

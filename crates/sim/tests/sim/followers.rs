@@ -8,7 +8,7 @@ use super::*;
 
 /// No standby catches up in the time that a search takes, unless a search makes it.
 pub fn always() -> Shape {
-    let mut shape = small();
+    let mut shape = crowded();
     (shape.settings.leader_searches_per_s, shape.settings.lease) = (0, 20 * SECOND);
     shape
 }
@@ -174,7 +174,7 @@ fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
 
 #[test]
 fn standbys_are_called_in_by_many_searches_and_rest_when_those_are_over() {
-    let mut shape = small();
+    let mut shape = crowded();
     shape.settings.leader_searches_per_s = 20;
     play(0..2, shape, async |cluster, [reader]| {
         let answered_by_standby = async |pause: Duration, count| {
@@ -194,7 +194,7 @@ fn standbys_are_called_in_by_many_searches_and_rest_when_those_are_over() {
 
 #[test]
 fn standbys_take_even_a_few_searches_from_a_leader_that_has_many_commits() {
-    let mut shape = small();
+    let mut shape = crowded();
     shape.settings.leader_commits_per_s = 10;
     play(0..2, shape, async |cluster, [writer, reader]| {
         let mut expected = Vec::new();
@@ -215,7 +215,7 @@ fn standbys_take_even_a_few_searches_from_a_leader_that_has_many_commits() {
 
 #[test]
 fn only_as_many_standbys_answer_as_are_needed_and_those_merge_nothing() {
-    let mut shape = Shape { servers: 4, ..small() };
+    let mut shape = Shape { servers: 4, ..crowded() };
     (shape.settings.leader_commits_per_s, shape.settings.leader_searches_per_s) = (2, 40);
     play(0..2, shape, async |cluster, [writer, a, b, c]| {
         let mut files = 0;

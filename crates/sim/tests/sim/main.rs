@@ -90,6 +90,11 @@ fn small() -> Shape {
     }
 }
 
+/// The same, with searches that change tasks as they do on a real machine.
+fn crowded() -> Shape {
+    Shape { physics: Physics { is_crowded: true, ..Physics::default() }, ..small() }
+}
+
 /// Plays `scenario` once under each seed, with `N` nodes.
 fn play<const N: usize>(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Arc<Cluster>, [Client; N])) {
     shoal_sim::show_logs("off");

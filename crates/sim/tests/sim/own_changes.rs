@@ -49,7 +49,7 @@ fn a_slow_answer_is_not_mixed_with_an_inode_that_has_since_been_committed_and_mo
 fn a_commit_that_was_saved_but_not_acknowledged_before_a_fence_hides_no_later_change() {
     play(
         0..3,
-        Shape { servers: 1, ..small() },
+        Shape { servers: 1, ..crowded() },
         async |cluster, [sweeper, reader, other, _second, _third]| {
             let (good, bad) = (tagged_file(&reader, "good").await, tagged_file(&reader, "bad").await);
             reader.tag(bad, "a", "y").await.unwrap();

@@ -28,7 +28,7 @@ fn paths(hits: shoal_node::Result<Vec<Hit>>) -> Vec<String> {
 
 #[test]
 fn a_hundred_paths_take_four_round_trips_whether_they_are_merged_or_not() {
-    let mut shape = small();
+    let mut shape = crowded();
     (shape.settings.page_bytes, shape.settings.list_entries) = (4096, 1024);
     play(0..3, shape, async |cluster, [writer, reader]| {
         cluster.hold(Work::Merging, true);
@@ -64,7 +64,7 @@ fn a_hundred_paths_take_four_round_trips_whether_they_are_merged_or_not() {
 
 #[test]
 fn a_cached_directory_is_not_believed_once_it_has_been_moved_or_closed() {
-    for shape in [small(), followers::always()] {
+    for shape in [crowded(), followers::always()] {
         play(0..3, shape, async |cluster, [writer, reader]| {
             if cluster.shape.settings.leader_searches_per_s == 0 {
                 followers::go_to_standby(cluster, &reader).await;
@@ -103,7 +103,7 @@ fn a_cached_directory_is_not_believed_once_it_has_been_moved_or_closed() {
 
 #[test]
 fn a_chunk_that_takes_the_place_of_another_between_two_searches_is_not_missed() {
-    play(0..3, small(), async |cluster, [writer, reader]| {
+    play(0..3, crowded(), async |cluster, [writer, reader]| {
         for count in 1..=3 {
             cluster.hold(Work::Compacting, true);
             tagged_file(&writer, &format!("f{count}")).await;
@@ -119,7 +119,7 @@ fn a_chunk_that_takes_the_place_of_another_between_two_searches_is_not_missed() 
 fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
     for fails_over in [false, true] {
         let stalls = std::cell::Cell::new(0);
-        play(0..6, small(), async |cluster, [writer, reader]| {
+        play(0..6, crowded(), async |cluster, [writer, reader]| {
             cluster.hold(Work::Merging, true);
             let dir = directory(&writer, Ino::ROOT, "old").await;
             file_in(&writer, dir, "f", "x").await;
@@ -158,7 +158,7 @@ fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
 
 #[test]
 fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches() {
-    let mut shape = small();
+    let mut shape = crowded();
     shape.settings.server_cache_bytes = 0;
     let races = std::cell::Cell::new(0);
     // The commit takes longer than the search as a rule, so it is also given head starts.
@@ -192,7 +192,7 @@ fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches
 
 #[test]
 fn matches_from_a_deposed_leaders_cache_are_not_believed() {
-    let mut shape = small();
+    let mut shape = crowded();
     shape.settings.lease = 20 * SECOND;
     play(0..3, shape, async |cluster, [writer, reader]| {
         let query = Query { paths: false, ..Query::tags([tag("a=x")]) };
@@ -218,7 +218,7 @@ fn matches_from_a_deposed_leaders_cache_are_not_believed() {
 
 #[test]
 fn after_its_first_search_a_cold_server_reads_only_the_lowest_pages_of_deep_trees() {
-    play(0..2, Shape { servers: 1, ..small() }, async |cluster, [writer, reader]| {
+    play(0..2, Shape { servers: 1, ..crowded() }, async |cluster, [writer, reader]| {
         for i in 0..2000 {
             file_in(&writer, Ino::ROOT, &format!("f{i}"), &format!("{i:04}")).await;
         }
@@ -242,7 +242,7 @@ fn after_its_first_search_a_cold_server_reads_only_the_lowest_pages_of_deep_tree
 
 #[test]
 fn a_directory_that_the_searcher_is_filling_costs_it_no_further_call() {
-    play(0..2, small(), async |_, [writer, reader]| {
+    play(0..2, crowded(), async |_, [writer, reader]| {
         for (node, name) in [(&writer, "theirs"), (&reader, "ours")] {
             let above = directory(node, Ino::ROOT, name).await;
             let dir = directory(node, above, "d").await;

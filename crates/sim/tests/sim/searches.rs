@@ -10,7 +10,7 @@ use super::*;
 
 /// The leader finds nothing for a node, which so reads the index for itself from the start.
 fn unaided() -> Shape {
-    let mut shape = small();
+    let mut shape = crowded();
     shape.settings.search_leader_matches = 0;
     shape
 }
@@ -51,7 +51,7 @@ fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
 /// The node begins to read the index only after the stall, so it has nothing to restart.
 #[test]
 fn one_that_stalls_after_the_leaders_first_matches_is_exact_too() {
-    stall_a_search_and_rewrite_its_blocks(small());
+    stall_a_search_and_rewrite_its_blocks(crowded());
 }
 
 fn stall_a_search_and_rewrite_its_blocks(shape: Shape) {
@@ -150,7 +150,7 @@ fn a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_betwee
 
 #[test]
 fn not_by_itself_leaps_over_the_numbers_of_deleted_files() {
-    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..small() };
+    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..crowded() };
     play(0..1, shape, async |cluster, [writer, reader]| {
         let first = tagged_file(&writer, "first").await;
         for _ in 0..50_000 {
@@ -176,7 +176,7 @@ fn not_by_itself_leaps_over_the_numbers_of_deleted_files() {
 
 #[test]
 fn a_small_directory_costs_what_it_holds_however_many_files_match_elsewhere() {
-    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..small() };
+    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..crowded() };
     play(0..1, shape, async |cluster, [node]| {
         let top = node.create(Ino::ROOT, "top", FileType::Directory).await.unwrap();
         let below = node.create(top, "below", FileType::Directory).await.unwrap();
@@ -198,4 +198,10 @@ fn a_small_directory_costs_what_it_holds_however_many_files_match_elsewhere() {
             assert!(found == [first, last] && cost.messages < 30, "{filter}: {found:?} {cost:?}");
         }
     });
+}
+
+#[test]
+fn seeds_with_crowded_nodes_keep_every_promise() {
+    let first = shoal_sim::CROWDED_SEEDS.start;
+    assert!(pass(first..first + 60, shoal_sim::run).seeds_with.get(Mark::SearchMatched) > 5);
 }
