@@ -32,6 +32,7 @@ mod killed;
 mod known;
 mod last_requests;
 mod last_setters;
+mod lent_names;
 mod linger;
 mod listing;
 mod locks;

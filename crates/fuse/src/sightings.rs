@@ -60,7 +60,7 @@ struct Tables {
 #[derive(Default)]
 struct Thread {
     /// The latest first, and each name once.
-    found: VecDeque<(Place, Option<Entry>)>,
+    found: VecDeque<(Place, Option<Entry>, Instant)>,
     /// How many of those have come since it last asked for attributes.
     in_a_row: usize,
     /// Its last two came so, and we haven't yet had the rename.
@@ -103,9 +103,9 @@ impl Sightings {
         thread.passing = None;
         // The kernel asks twice for a name that has changed.
         let is_repeated =
-            thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, _)| is(at, dir, name));
-        thread.found.retain(|(place, _)| !is(place, dir, name));
-        thread.found.push_front(((dir, name.to_vec()), found));
+            thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, ..)| is(at, dir, name));
+        thread.found.retain(|(place, ..)| !is(place, dir, name));
+        thread.found.push_front(((dir, name.to_vec()), found, now));
         thread.found.truncate(if asker.thread == 0 { KEPT_OF_UNSEEN } else { KEPT });
         thread.in_a_row += usize::from(!is_repeated);
         // The kernel goes no further after an error, or with one file under both names.
@@ -151,7 +151,7 @@ impl Sightings {
     /// or is asking about the directory for the second time.
     pub fn may_hold_lock(&self, asker: Asker, dir: Option<Ino>) -> bool {
         let has_looked =
-            |thread: &Thread| thread.found.iter().any(|(at, _)| dir.is_none_or(|dir| dir == at.0));
+            |thread: &Thread| thread.found.iter().any(|(at, ..)| dir.is_none_or(|dir| dir == at.0));
         self.0
             .lock()
             .threads
@@ -163,8 +163,13 @@ impl Sightings {
     pub fn source(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<(Place, Entry)> {
         let threads = &self.0.lock().threads;
         let thread = threads.get(&key(asker))?;
-        let (place, found) = thread.found.iter().take(thread.in_a_row).find(|(at, _)| !is(at, dir, name))?;
+        let (place, found, _) =
+            thread.found.iter().take(thread.in_a_row).find(|(at, ..)| !is(at, dir, name))?;
         Some((place.clone(), (*found)?))
+    }
+
+    pub fn last_lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Instant> {
+        Some(self.0.lock().threads.get(&key(asker))?.found.iter().find(|(place, ..)| is(place, dir, name))?.2)
     }
 
     pub fn note_refusal(&self, asker: Asker, place: Place) {
@@ -195,6 +200,6 @@ impl Sightings {
         let thread = threads.get_mut(&key(asker))?;
         (thread.in_a_row, thread.is_renaming, thread.asked_about) = (0, false, [None; 2]);
         thread.refused = None;
-        thread.found.remove(thread.found.iter().position(|(place, _)| is(place, dir, name))?)?.1
+        thread.found.remove(thread.found.iter().position(|(place, ..)| is(place, dir, name))?)?.1
     }
 }

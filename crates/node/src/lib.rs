@@ -51,7 +51,7 @@ pub use crate::fs::{
     Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
     WriteBack, Written,
 };
-pub use crate::locks::{Cached, OuterCache, Revocation, Side, Using};
+pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};

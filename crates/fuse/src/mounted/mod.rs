@@ -5,6 +5,7 @@ mod clearings;
 mod data;
 mod droppers;
 mod ends;
+mod lent_names;
 mod lock_ranges;
 mod modes;
 mod moves;
@@ -34,6 +35,7 @@ use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
 use crate::known::Known;
+use crate::lent_names::LentNames;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
@@ -74,6 +76,7 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     droppers: Droppers,
+    lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
     sightings: Sightings,
     unlinkers: Unlinkers,
@@ -122,6 +125,7 @@ impl Mounted {
             known,
             moves,
             droppers: Droppers::default(),
+            lent_names: Arc::default(),
             gates: Arc::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),

@@ -47,12 +47,14 @@ const MISSES: u32 = 64;
 impl Mounted {
     /// Comes before the attributes of `ino` are given, and so at the start of every call on a path.
     pub(super) async fn before_passing(&self, asker: Asker, ino: Ino) -> Result<()> {
+        self.lent_names.outwait_overdue(self.node.env().now()).await;
         let has_parent = self.known.has_parent(ino);
         if !has_parent && ino != Ino::ROOT || outside::is_calling(asker.thread) {
             return Ok(());
         }
         let is_renaming = self.sightings.is_renaming(asker);
         if !is_renaming {
+            self.lend_name_if_due(asker.thread, ino).await;
             match self.moves.take_met(asker.thread) {
                 Some(moved) => _ = Box::pin(self.put_in_place(moved, asker.thread)).await,
                 None => self.hold_back(asker, ino).await,
@@ -89,6 +91,7 @@ impl Mounted {
         let lease = self.node.lease().1;
         let until = env.now() + lease;
         env.detach(Lane::Prompt, async move {
+            mounted.lent_names.outwait_overdue(mounted.node.env().now()).await;
             let is_astray = mounted.is_left_astray(dir).await;
             drop(finding);
             if is_astray {

@@ -48,8 +48,11 @@ impl Mounted {
         if found.as_ref().is_err_and(|error| *error != Error::NotFound) || self.moves.has_met(asker.thread) {
             self.sightings.note_failure(asker);
         }
-        if found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
+        if let Some(Entry { ino, file_type: FileType::Directory }) = entry {
             self.whole_paths.note_passage(dir);
+            if asker.thread != 0 && !is_ticket(ino) && outside::can_look() {
+                self.lent_names.note_lookup(ino, asker.thread, self.node.env().now());
+            }
         } else if is_last {
             self.whole_paths.note_end(dir, self.node.env().now());
         }
@@ -101,11 +104,24 @@ impl Mounted {
     }
 
     async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
-        let found = match name {
+        let mut found = match name {
             b"." | b".." => return self.find(asker.thread, dir, name).await,
             _ if asker.thread == 0 => Box::pin(self.find_for_unseen(dir, name)).await?,
             _ => self.find(asker.thread, dir, name).await?,
         };
+        // A rename may have this directory under a former name that was lent, and then looks up only this one.
+        if found.file_type == FileType::Directory
+            && asker.thread != 0
+            && self.lent_names.other_place(found.ino, (dir, name)).is_some()
+            && !outside::is_calling(asker.thread)
+            && self.node.env().blocking(move || callers::may_be_renaming(asker.thread)).await
+        {
+            if self.is_seen_to_change(asker, name).await {
+                return Ok(self.stand_in(asker, &found));
+            }
+            self.withhold(found.ino);
+            found = Box::pin(self.find_for_unseen(dir, name)).await?;
+        }
         // If both of a rename's names lead to one file, the kernel reports success without asking us.
         if let Some((old, _)) = self
             .sightings
@@ -128,11 +144,9 @@ impl Mounted {
         if (has_moved
             || found.file_type == FileType::Directory && self.sightings.was_refused(asker, dir, name))
             && !outside::is_calling(asker.thread)
+            && self.is_seen_to_change(asker, name).await
         {
-            let name = name.to_vec();
-            if self.node.env().blocking(move || callers::changes(asker.thread, &name)).await {
-                return Ok(self.stand_in(asker, &found));
-            }
+            return Ok(self.stand_in(asker, &found));
         }
         if has_moved {
             if !outside::is_calling(asker.thread) {
@@ -147,6 +161,11 @@ impl Mounted {
         Ok(found)
     }
 
+    async fn is_seen_to_change(&self, asker: Asker, name: &[u8]) -> bool {
+        let name = name.to_vec();
+        self.node.env().blocking(move || callers::changes(asker.thread, &name)).await
+    }
+
     /// For a call that has come to the name that it will change. The kernel finds nothing against a stand-in, and leaves all to the node.
     fn stand_in(&self, asker: Asker, found: &Attr) -> Attr {
         self.withhold(found.ino);
@@ -158,11 +177,20 @@ impl Mounted {
 
     /// `may_lack` is whether the kernel asks for this change even if it finds no such name.
     fn seen(&self, asker: Asker, (dir, name): (Ino, &[u8]), may_lack: bool) -> Seen {
+        let lent = self
+            .lent_names
+            .gone_by((dir, name), self.sightings.last_lookup(asker, dir, name).filter(|_| asker.thread != 0));
+        let lent = lent.map(|ino| Entry { ino, file_type: FileType::Directory });
         let own = self.sightings.take(asker, dir, name);
-        match asker.thread {
-            0 => self.unseen.seen(dir, name, may_lack),
-            _ => Seen { files: Vec::from_iter(own), is_in_doubt: false },
+        if asker.thread != 0 {
+            return Seen { files: Vec::from_iter(lent.or(own)), is_in_doubt: false };
         }
+        let mut seen = self.unseen.seen(dir, name, may_lack);
+        if let Some(lent) = lent.filter(|lent| !seen.files.contains(lent)) {
+            seen.is_in_doubt |= may_lack || !seen.files.is_empty();
+            seen.files.push(lent);
+        }
+        seen
     }
 
     /// Who makes `new` in `dir`. The kernel clears a program's set-group-ID bit before it asks, by what it knows of `dir`.
@@ -231,6 +259,7 @@ impl Mounted {
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
         let (under_way, _locked) = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         let seen = self.seen(asker, (dir, name), false);
+        let _changing = self.lent_names.outwait((dir, name)).await;
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
         let removed =
             or_again(self.node.rmdir_as(&actor, dir, name, &seen.directories()).await, seen.is_in_doubt);
@@ -256,6 +285,7 @@ impl Mounted {
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
         source.others().chain(target.others()).for_each(|ino| self.lock_was_taken(ino));
+        let _changing = [self.lent_names.outwait(from).await, self.lent_names.outwait(to).await];
         // We couldn't tell when an unseen caller has run.
         let is_moved = |seen: &Seen| asker.thread != 0 && !seen.directories().is_empty();
         let left = [(from, is_moved(&source)), (to, how == Rename::Exchange && is_moved(&target))];
@@ -336,6 +366,7 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
+        self.lent_names.forget(&gone);
         self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);
         self.revoker.seekers.forget(&gone);

@@ -21,9 +21,9 @@ use crate::convert;
 use crate::owners::Asker;
 
 /// For how long the kernel may go by a name or attributes without asking again.
-const NO_TIME: &Duration = &Duration::ZERO;
+pub(super) const NO_TIME: &Duration = &Duration::ZERO;
 /// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
+pub(super) const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache, and come to us even if the file has a twin.
 const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.

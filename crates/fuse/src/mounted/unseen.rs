@@ -49,7 +49,12 @@ impl Mounted {
 
     pub(super) fn see_lock(&self, ino: Ino) {
         self.kept_modes.see_lock(ino);
-        self.unseen.see_lock(ino);
+        self.forget_names_seen_in(ino);
+    }
+
+    fn forget_names_seen_in(&self, dir: Ino) {
+        self.unseen.see_lock(dir);
+        self.lent_names.see_lock(dir);
     }
 
     pub(super) async fn look_up_own(&self, dir: Ino, name: Vec<u8>) -> Arc<OwnLookup> {
@@ -83,13 +88,13 @@ impl Mounted {
                 // The kernel takes a deleted directory's lock too, but then doesn't ask.
                 Progress::Ended => {
                     if self.node.whereabouts(former).await == Err(Error::NotFound) {
-                        self.unseen.see_lock(former);
+                        self.forget_names_seen_in(former);
                     }
                     locked_since = None;
                     continue;
                 }
                 Progress::Failed => {
-                    self.unseen.see_lock(former);
+                    self.forget_names_seen_in(former);
                     return Err(Error::Stale);
                 }
             }
@@ -109,7 +114,7 @@ impl Mounted {
         if let Some((dir, _)) = others.get(MANY_NAMES) {
             self.try_lock_of(*dir).await;
         }
-        for other in others {
+        for other in others.into_iter().chain(self.lent_names.other_place(ino, here)) {
             if self.node.look_up_both([(other.0, &other.1), here]).await? != [Some(ino); 2] {
                 return Ok(Some(other));
             }

@@ -104,7 +104,7 @@ impl Filesystem for Requests {
             let answer = match unless_given_up(asker.thread, finding).await {
                 Ok(attr) => {
                     let (attr, _clearing) = fs.before_entry(asker.thread, attr).await;
-                    fs.entry(reply, dir, &name, &attr);
+                    fs.found(reply, asker.thread, (dir, &name), &attr);
                     Ok(attr.ino)
                 }
                 Err(Error::NotFound) if shoal_node::is_reserved(dir, &name) => {

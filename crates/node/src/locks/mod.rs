@@ -5,6 +5,7 @@
 
 mod counters;
 mod growth;
+mod held_names;
 mod notices;
 mod own_kernel;
 mod owners;
@@ -34,6 +35,7 @@ use smallvec::SmallVec;
 
 use self::counters::Counters;
 pub use self::growth::Growth;
+pub use self::held_names::HeldName;
 pub use self::notices::Notices;
 pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;

@@ -87,6 +87,12 @@ scenarios! {
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1",
     }
+    lent_names {
+        a_name_in_steady_use_is_gone_once_another_node_has_seen_it_go: "--nodes 3 --servers 1",
+        a_name_in_steady_use_is_moved_and_removed_by_either_node: "--nodes 2 --servers 1",
+        a_path_in_steady_use_takes_no_lookup_of_its_directories: "--nodes 2 --servers 1",
+        a_starved_rename_that_went_by_a_kept_name_loses_to_another_nodes: "--nodes 2 --servers 1",
+    }
     moves {
         a_working_directory_follows_another_nodes_renames: "--nodes 2 --servers 1",
         a_parent_is_right_though_the_node_was_paused_during_the_move: "--nodes 2 --servers 1",

@@ -1,0 +1,88 @@
+//! Lets the kernel keep the names of directories that paths keep going through (`lent_names`).
+//!
+//! No notification ends a name's timeout without the parent's lock, whose holder may be waiting for us. So none is used.
+//!
+//! 1. **Only a thread of our own gets a timeout.** The kernel starts one when its caller runs, and we know when ours has.
+//! 2. **Nobody changes the name until it has run out.** Its lock is pinned, and our own kernel's changes wait.
+//! 3. **If it may have outlasted the lease, no attributes are given until it has run out.** The kernel needs the parent's
+//!    before it uses a name, and keeps none beyond a lease. That covers a node that is paused as it answers.
+
+use std::path::Path;
+use std::time::Duration;
+
+use fuser::ReplyEntry;
+use futures::channel::oneshot;
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use shoal_env::Lane;
+use shoal_format::Ino;
+use shoal_node::{Attr, FileType};
+
+use super::Mounted;
+use super::replies::{GENERATION, NO_TIME};
+use crate::entrance::ONLY_PATH;
+use crate::reach::Target;
+use crate::{convert, outside};
+
+/// The kernel counts in ticks, of 10 ms at most, and rounds up.
+const TICKS: Duration = Duration::from_millis(30);
+/// A program waits for our lookups, which would otherwise keep the mount busy after it. But it may have a lock that they need.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+impl Mounted {
+    /// Comes before a program's thread is given the attributes of `ino`. By then it has taken in its own lookup's answer,
+    /// which would end a timeout.
+    pub(super) async fn lend_name_if_due(&self, thread: u32, ino: Ino) {
+        let env = self.node.env();
+        // The kernel may have yet to make a rename of ours, which would take the timeout to another name.
+        let place = || self.known.place(ino).filter(|_| self.known.renames(ino) == 0);
+        let Some((serial, (dir, name), time)) = self.lent_names.begin((ino, thread), env.now(), place) else {
+            return;
+        };
+        let (node, names, (looking, looked)) =
+            (self.node.clone(), self.lent_names.clone(), oneshot::channel::<()>());
+        let parent = Target { ino: dir, entrance: self.revoker.entrance.clone(), thread: 0 };
+        env.detach(Lane::Prompt, async move {
+            let env = node.env();
+            let Ok(Some(held)) = node.hold_name(dir, &name, ino).await else {
+                return names.end(serial, false, env.now());
+            };
+            let (lender, sure_until) = (names.clone(), held.sure_until);
+            let look_twice = move || {
+                let dir = parent.by_number()?;
+                let look = || {
+                    openat2(
+                        &dir,
+                        &name[..],
+                        ONLY_PATH | OFlags::NOFOLLOW,
+                        Mode::empty(),
+                        ResolveFlags::NO_XDEV,
+                    )
+                    .ok()
+                };
+                // If the kernel had another file there, the second would wait for the parent's lock after its answer.
+                parent.entrance.identify(look()?, Path::new("")).filter(|(found, _)| *found == ino)?;
+                lender.expect(serial, nix::unistd::gettid().as_raw() as u32, sure_until);
+                look().map(drop)
+            };
+            env.blocking(|| outside::call(look_twice)).await;
+            drop(looking);
+            if names.is_given(serial) {
+                env.sleep(time + TICKS).await;
+            }
+            names.end(serial, held.is_wanted(), env.now());
+        });
+        let _ = Box::pin(env.timeout(PATIENCE, looked)).await;
+    }
+
+    /// Answers a lookup.
+    pub fn found(&self, reply: ReplyEntry, thread: u32, (dir, name): (Ino, &[u8]), attr: &Attr) {
+        if attr.file_type == FileType::Directory
+            && let Some(time) = self.lent_names.give(thread, (dir, name), attr.ino, self.node.env().now())
+        {
+            self.known.found(dir, name, attr);
+            self.kept_modes.offer(attr);
+            return reply.entry_with_ttls(NO_TIME, &time, &convert::attr(attr), GENERATION);
+        }
+        self.entry(reply, dir, name, attr);
+    }
+}
