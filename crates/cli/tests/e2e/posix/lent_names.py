@@ -32,8 +32,8 @@ def a_path_in_steady_use_takes_no_lookup_of_its_directories():
 
 
 def a_name_in_steady_use_is_gone_once_another_node_has_seen_it_go():
-    os.mkdir(f"{A}/old")
-    # With the parent locked, the kernel can't follow the rename.
+    os.mkdir(f"{A}/old"), os.open(f"{A}/old", os.O_PATH)
+    # With the directory in use and its parent locked, the kernel can neither forget it nor follow the rename.
     locker = Starved(pid_of("node-0"), lambda: os.utime(A))
     locker.go_on_to(b"fuse_do_setattr"), locker.answer()
     keep_using(f"{A}/old", 0.5)
