@@ -147,9 +147,11 @@ impl LentNames {
         Some(time)
     }
 
-    /// Its thread's call has returned. False if it got no timeout.
-    pub fn is_given(&self, serial: u64) -> bool {
-        self.tables.lock().loans.get(&serial).is_some_and(|loan| loan.is_given)
+    /// False if it has been given.
+    pub fn cancel(&self, serial: u64) -> bool {
+        let loans = &mut self.tables.lock().loans;
+        loans.retain(|other, loan| *other != serial || loan.is_given);
+        !loans.contains_key(&serial)
     }
 
     /// The kernel no longer goes by it.

@@ -8,6 +8,7 @@
 //!    before it uses a name, and keeps none beyond a lease. That covers a node that is paused as it answers.
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use fuser::ReplyEntry;
@@ -27,6 +28,7 @@ use crate::{convert, outside};
 const TICKS: Duration = Duration::from_millis(30);
 /// A program waits for our lookups, which would otherwise keep the mount busy after it. But it may have a lock that they need.
 const PATIENCE: Duration = Duration::from_millis(250);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
 impl Mounted {
     /// Comes before a program's thread is given the attributes of `ino`. By then it has taken in its own lookup's answer,
@@ -64,9 +66,15 @@ impl Mounted {
                 lender.expect(serial, nix::unistd::gettid().as_raw() as u32, sure_until);
                 look().map(drop)
             };
-            env.blocking(|| outside::call(look_twice)).await;
+            let mut calling = pin!(env.blocking(|| outside::call(look_twice)));
+            while env.timeout(BETWEEN_LOOKS, &mut calling).await.is_err() {
+                // Until they are answered, our lookups can queue behind whoever waits for the pin.
+                if held.is_wanted() && names.cancel(serial) {
+                    return;
+                }
+            }
             drop(looking);
-            if names.is_given(serial) {
+            if !names.cancel(serial) {
                 env.sleep(time + TICKS).await;
             }
             names.end(serial, held.is_wanted(), env.now());

@@ -65,3 +65,9 @@ def a_name_in_steady_use_is_moved_and_removed_by_either_node():
                     os.stat(f"{user}/{name}")
             keep_using(f"{user}/moved", 0.1), os.rmdir(f"{mount}/moved")
             same(os.path.exists(f"{user}/moved"), False)
+
+
+def a_name_that_another_node_keeps_locking_holds_nothing_up():
+    os.makedirs(f"{A}/dir/full")
+    with meanwhile(lambda: same(outcome(lambda: os.rmdir(f"{B}/dir")), "ENOTEMPTY")):
+        keep_using(f"{A}/dir", 3)
