@@ -35,6 +35,7 @@ pub mod settings;
 pub mod shard;
 pub mod snapshot;
 pub mod spread;
+pub mod spreadsheet;
 pub mod state;
 pub mod status;
 pub mod superblock;

@@ -23,6 +23,16 @@ fn files() {
 }
 
 #[test]
+fn tables() {
+    run("tables", "");
+}
+
+#[test]
+fn import() {
+    run("import", NO_TIMED_COMMITS);
+}
+
+#[test]
 fn processes() {
     run("processes", NO_TIMED_COMMITS);
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
+use shoal_format::filter::Column;
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
@@ -65,7 +66,7 @@ async fn next_hits(env: Env, mut search: Search, prefix: Prefix) -> Result<Optio
             for hit in hits.iter_mut().flatten() {
                 hit.ino = prefix.join(hit.ino)?;
             }
-            Ok::<_, Error>((hits.map(|hits| Told::hits(&hits)), search))
+            Ok::<_, Error>((hits.map(Told::hits), search))
         });
         match stepping.await? {
             (Some(told), search) => return Ok(Some((told, search))),
@@ -73,6 +74,18 @@ async fn next_hits(env: Env, mut search: Search, prefix: Prefix) -> Result<Optio
             (None, stepped) => search = stepped,
         }
         shoal_env::yield_now().await;
+    }
+}
+
+impl super::Search {
+    fn begin(self, node: &Node, columns: Vec<Column>, top: Ino, caller: Caller) -> Result<Search, Error> {
+        let Self { filter, under, paths, limit, after } = self;
+        let (prefix, top) = split_top(top)?;
+        let under = under.map(|under| prefix.strip(under)).transpose()?;
+        Ok(node.search_after(
+            Query { filter, top, under, paths, columns, limit, caller },
+            Prefix::split(after).1,
+        ))
     }
 }
 
@@ -99,13 +112,13 @@ async fn skipped(
     seat: Seat,
     top: Ino,
     paths: Bytes,
-    retag: Retag,
+    retags: Vec<Retag>,
     by: Tagger,
 ) -> Result<Told, Error> {
     let (work, outcomes) = FutureExt::remote_handle(async move {
         let _seat = seat;
         let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
-        let outcomes = node.retag_paths(top, &paths, &retag, &by).await?;
+        let outcomes = node.retag_each_path(top, &paths, &Vec::from_iter(&retags), &by).await?;
         // On some mounts no later `syncfs` would. Beside a batch, a commit costs little.
         node.commit_now().await.map(|()| outcomes)
     });
@@ -183,36 +196,31 @@ impl Conversation {
         ask: Ask,
     ) -> Result<(), Error> {
         let seat = self.seat.clone().expect("it is taken before any exchange");
+        let caller = caller(node, asker, (device, top), seat);
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
-            Ask::Search { filter, under, paths, limit, after } => {
-                let ((prefix, own_top), own) = (split_top(top)?, |ino| Prefix::split(ino).1);
-                let query = Query {
-                    filter,
-                    top: own_top,
-                    under: under.map(|under| prefix.strip(under)).transpose()?,
-                    paths,
-                    limit,
-                    caller: caller(node, asker, (device, top), seat).await?,
-                };
-                let (env, search) = (node.env().clone(), node.search_after(query, own(after)));
-                let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search, prefix));
-                self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
+            Ask::Search(search) => {
+                self.give_hits(node, top, search.begin(node, Vec::new(), top, caller.await?)?)
             }
-            Ask::Retag { retag, paths } => {
+            Ask::Table(search, columns) => {
+                self.give_hits(node, top, search.begin(node, columns, top, caller.await?)?)
+            }
+            Ask::Paths(inos) if inos.len() > MAX_PATHS => return Err(Error::Invalid("too many inodes")),
+            Ask::Paths(inos) => {
+                let (prefix, own_top) = split_top(top)?;
+                let inos = inos.into_iter().filter_map(|ino| prefix.strip(ino).ok()).collect();
+                self.give_hits(node, top, node.paths_of(inos, own_top, caller.await?));
+            }
+            Ask::Retag { retags, paths } => {
                 if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retag, by);
+                let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
-                let counts = node.counts(
-                    key.as_deref(),
-                    split_top(top)?.1,
-                    caller(node, asker, (device, top), seat).await?,
-                );
+                let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });
@@ -220,6 +228,12 @@ impl Conversation {
             }
         }
         Ok(())
+    }
+
+    fn give_hits(&mut self, node: &Node, top: Ino, search: Search) {
+        let (env, (prefix, _)) = (node.env().clone(), Prefix::split(top));
+        let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search, prefix));
+        self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
     }
 
     async fn next(&mut self, node: &Node) -> (Bytes, bool) {
