@@ -1,9 +1,10 @@
 """The kernel keeps the names of directories that paths keep going through."""
 
 import os
+import signal
 import time
 
-from cluster import Child, M, eventually, fails, pid_of, read, same, write
+from cluster import Child, M, eventually, fails, pause, pid_of, read, same, write
 from renames import meanwhile, outcome
 from starving import Starved
 
@@ -67,7 +68,17 @@ def a_name_in_steady_use_is_moved_and_removed_by_either_node():
             same(os.path.exists(f"{user}/moved"), False)
 
 
-def a_name_that_another_node_keeps_locking_holds_nothing_up():
-    os.makedirs(f"{A}/dir/full")
-    with meanwhile(lambda: same(outcome(lambda: os.rmdir(f"{B}/dir")), "ENOTEMPTY")):
-        keep_using(f"{A}/dir", 3)
+def a_name_that_is_wanted_before_its_loan_begins_is_given_up():
+    def remove(top):
+        os.kill(os.getpid(), signal.SIGSTOP), os.rmdir("dir", dir_fd=top)
+
+    os.makedirs(f"{A}/top/dir")
+    top, third = os.open(f"{A}/top", os.O_PATH), pid_of("node-2")
+    remover = Child(lambda: remove(os.open(f"{B}/top", os.O_PATH)))
+    os.waitpid(remover.pid, os.WUNTRACED)
+    # The mount's own thread comes in by the root, and so waits for the third node.
+    os.utime(M[2]), pause(third)
+    for _ in range(100):
+        os.stat("dir", dir_fd=top)
+    os.kill(remover.pid, signal.SIGCONT), remover.result(), os.kill(third, signal.SIGCONT)
+    same(os.path.exists(f"{A}/top/dir"), False)

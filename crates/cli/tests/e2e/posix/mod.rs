@@ -90,7 +90,7 @@ scenarios! {
     lent_names {
         a_name_in_steady_use_is_gone_once_another_node_has_seen_it_go: "--nodes 3 --servers 1",
         a_name_in_steady_use_is_moved_and_removed_by_either_node: "--nodes 2 --servers 1",
-        a_name_that_another_node_keeps_locking_holds_nothing_up: "--nodes 2 --servers 1",
+        a_name_that_is_wanted_before_its_loan_begins_is_given_up: "--nodes 3 --servers 1 --set lease=1h",
         a_path_in_steady_use_takes_no_lookup_of_its_directories: "--nodes 2 --servers 1",
         a_starved_rename_that_went_by_a_kept_name_loses_to_another_nodes: "--nodes 2 --servers 1",
     }
