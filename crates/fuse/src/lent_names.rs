@@ -191,6 +191,18 @@ impl LentNames {
         (tables.is_live(&place) || looked.is_none_or(|looked| looked < end)).then_some(ino)
     }
 
+    /// The nearest directory at or above `dir` whose name isn't lent, and the names from there down.
+    pub fn way_to(&self, mut dir: Ino) -> (Ino, Vec<Vec<u8>>) {
+        let (loans, mut names) = (&self.tables.lock().loans, Vec::new());
+        while let Some(loan) = loans.values().find(|loan| loan.is_given && loan.ino == dir)
+            && names.len() < loans.len()
+        {
+            names.insert(0, loan.place.1.clone());
+            dir = loan.place.0;
+        }
+        (dir, names)
+    }
+
     /// Another name under which a call may have this directory with no lookup.
     pub fn other_place(&self, ino: Ino, (dir, name): (Ino, &[u8])) -> Option<Place> {
         self.tables.lock().places.get(&ino).filter(|place| (place.0, &place.1[..]) != (dir, name)).cloned()

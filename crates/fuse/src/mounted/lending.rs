@@ -101,14 +101,14 @@ impl Mounted {
     }
 
     async fn send_lender(&self, dir: Ino) {
-        let (node, entrance) = (self.node.clone(), self.revoker.entrance.clone());
+        let (node, open) = (self.node.clone(), self.opener(dir));
         let ask = move || {
             RealHost::put_first(HIGHEST_PRIORITY);
             // SAFETY: it takes only a number.
             if unsafe { libc::sched_getscheduler(0) } & !libc::SCHED_RESET_ON_FORK != libc::SCHED_RR {
                 return None;
             }
-            let file = crate::reach::Target { ino: dir, entrance, thread: 0 }.by_number()?;
+            let file = open()?;
             let thread = nix::unistd::gettid().as_raw() as u32;
             LENDERS.lock().push(thread);
             crate::measuring::size(&file, rustix::fs::AtFlags::STATX_FORCE_SYNC);

@@ -7,6 +7,7 @@
 //! 3. **If it may have outlasted the lease, no attributes are given until it has run out.** The kernel needs the parent's
 //!    before it uses a name, and keeps none beyond a lease. That covers a node that is paused as it answers.
 
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
@@ -30,7 +31,21 @@ const TICKS: Duration = Duration::from_millis(30);
 const PATIENCE: Duration = Duration::from_millis(250);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
+fn open_in(dir: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
+    openat2(dir, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty(), ResolveFlags::NO_XDEV).ok()
+}
+
 impl Mounted {
+    /// Opens a directory, within an [`outside::call`]. To open it by its number would end its name's timeout.
+    pub(super) fn opener(&self, dir: Ino) -> impl FnOnce() -> Option<OwnedFd> + Send + use<> {
+        let (top, names) = self.lent_names.way_to(dir);
+        let top = Target { ino: top, entrance: self.revoker.entrance.clone(), thread: 0 };
+        move || {
+            let found = names.iter().try_fold(top.by_number()?, |above, name| open_in(&above, name))?;
+            (top.entrance.identify(&found, Path::new(""))?.0 == dir).then_some(found)
+        }
+    }
+
     /// Comes before a program's thread is given the attributes of `ino`. By then it has taken in its own lookup's answer,
     /// which would end a timeout.
     pub(super) async fn lend_name_if_due(&self, thread: u32, ino: Ino) {
@@ -42,7 +57,7 @@ impl Mounted {
         };
         let (node, names, (looking, looked)) =
             (self.node.clone(), self.lent_names.clone(), oneshot::channel::<()>());
-        let parent = Target { ino: dir, entrance: self.revoker.entrance.clone(), thread: 0 };
+        let (open_parent, entrance) = (self.opener(dir), self.revoker.entrance.clone());
         env.detach(Lane::Prompt, async move {
             let env = node.env();
             let Ok(Some(held)) = node.hold_name(dir, &name, ino).await else {
@@ -50,19 +65,10 @@ impl Mounted {
             };
             let (lender, sure_until) = (names.clone(), held.sure_until);
             let look_twice = move || {
-                let dir = parent.by_number()?;
-                let look = || {
-                    openat2(
-                        &dir,
-                        &name[..],
-                        ONLY_PATH | OFlags::NOFOLLOW,
-                        Mode::empty(),
-                        ResolveFlags::NO_XDEV,
-                    )
-                    .ok()
-                };
+                let dir = open_parent()?;
+                let look = || open_in(&dir, &name);
                 // If the kernel had another file there, the second would wait for the parent's lock after its answer.
-                parent.entrance.identify(look()?, Path::new("")).filter(|(found, _)| *found == ino)?;
+                entrance.identify(look()?, Path::new("")).filter(|(found, _)| *found == ino)?;
                 lender.expect(serial, nix::unistd::gettid().as_raw() as u32, sure_until);
                 look().map(drop)
             };
