@@ -31,9 +31,9 @@ The optimised `dev` build, on four cores of a crowded machine. Trust the counts.
 | Requests | Before | Names alone | With lent attributes |
 |---|---|---|---|
 | `stat` at depth 6 | 13.0; 172 µs | 8.05; 122 µs | 2.01; 33 µs |
-| `ls -lR` of 2,044 headers, for each | 39.1 | 28.4 | @LS |
-| `tar -x` of them | 23.7 | 21.5 | @TAR |
-| `chown -R` | 5.6 | 5.6 | @CH |
+| `ls -lR` of 2,044 headers, for each | 39.1 | 28.4 | 11.2 |
+| `tar -x` of them | 23.7 | 21.5 | 16.6 |
+| `chown -R` | 5.6 | 5.6 | 4.5 |
 
 `chown -R` goes by descriptors, so it has no path to save.
 

@@ -96,6 +96,7 @@ pub struct Locks {
     recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
+    streaks: stamps::Streaks,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
     /// Where the search for idle locks goes on, and how many locks were held when it last stopped.

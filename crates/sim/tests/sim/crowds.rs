@@ -188,3 +188,17 @@ fn a_busy_directorys_times_are_added_up_with_no_recall_and_miss_no_change() {
         });
     }
 }
+
+#[test]
+fn the_only_writer_of_a_busy_directory_takes_it_for_itself() {
+    play(0..2, small(), async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        assert!(nodes[0].node.glance(dir).await.unwrap().is_partial());
+        for n in 0..8 {
+            nodes[0].create(dir, &format!("own-{n}"), FileType::Regular).await.unwrap();
+            nodes[0].node.stat_busy(dir).await.unwrap();
+        }
+        assert!(!nodes[0].node.glance(dir).await.unwrap().is_partial());
+    });
+}
