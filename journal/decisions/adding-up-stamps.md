@@ -44,3 +44,17 @@ The tally alone, so that no caller is watched. Its cost is the last column. A pa
 A time or link count can show a change that is then lost with its node, unsynced.
 
 `crowds::a_busy_directorys_times_are_added_up_with_no_recall_and_miss_no_change` holds the sums, through a failover. N5's tests are unchanged.
+
+## Most of that cost was a directory with one writer
+
+We took the main job's loss to come of its shared directories. An independent measurement found it with none. One visitor makes a writer's own directory busy, and its stamps then keep it so.
+A node that makes four changes with none by another between them now takes the directory exclusively. The main job by mount, with 8 nodes for 4 s, one run each:
+
+| | Files a second | Requests for locks, for 1,000 files |
+|---|---|---|
+| Tally and look, with nothing lent | 5,510 | 84 |
+| Tally alone, with attributes and names lent | 3,620 | 864 |
+| The same, and an only writer takes its directory (this build also has cheaper opens) | 7,590 | 148 |
+| That, with `--random-names --full-paths` | 6,220 | 164 |
+
+Directories that several nodes do write at once still pay as in the first table.

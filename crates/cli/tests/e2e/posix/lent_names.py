@@ -80,5 +80,5 @@ def a_name_that_is_wanted_before_its_loan_begins_is_given_up():
     os.utime(M[2]), pause(third)
     for _ in range(100):
         os.stat("dir", dir_fd=top)
-    os.kill(remover.pid, signal.SIGCONT), remover.result(), os.kill(third, signal.SIGCONT)
+    os.kill(remover.pid, signal.SIGCONT), time.sleep(0.3), os.kill(third, signal.SIGCONT), remover.result()
     same(os.path.exists(f"{A}/top/dir"), False)
