@@ -517,3 +517,5 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T603: six tests and a trial that failed together on a slow machine](bugs/T603-slow-machine-and-long-races.md)
 - [L600: a direct read into a mapping, after its page has been dropped](bugs/L600-watches-that-end.md)
 - [H600: mapped files use up a node's descriptors](bugs/H600-descriptors-of-mapped-files.md)
+- [A create that only writes gets no twin](decisions/creates-without-twins.md)
+- [Serving a lone caller on its own core: built, and parked](decisions/lone-callers-core.md)
