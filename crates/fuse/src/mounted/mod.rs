@@ -6,6 +6,7 @@ mod data;
 mod droppers;
 mod ends;
 mod lending;
+mod lent_names;
 mod lock_ranges;
 mod modes;
 mod moves;
@@ -35,6 +36,7 @@ use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
 use crate::known::Known;
+use crate::lent_names::LentNames;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
@@ -76,6 +78,7 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     droppers: Droppers,
+    lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
     sightings: Sightings,
     unlinkers: Unlinkers,
@@ -125,6 +128,7 @@ impl Mounted {
             known,
             moves,
             droppers: Droppers::default(),
+            lent_names: Arc::default(),
             gates: Arc::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),

@@ -5,6 +5,7 @@
 
 mod counters;
 mod growth;
+mod held_names;
 mod loans;
 mod notices;
 mod own_kernel;
@@ -35,6 +36,7 @@ use smallvec::SmallVec;
 
 use self::counters::Counters;
 pub use self::growth::Growth;
+pub use self::held_names::HeldName;
 pub use self::loans::{ANY_WRITER, Loans};
 pub use self::notices::Notices;
 pub use self::own_kernel::OwnKernel;
@@ -94,6 +96,7 @@ pub struct Locks {
     recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
+    streaks: stamps::Streaks,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
     /// Where the search for idle locks goes on, and how many locks were held when it last stopped.
