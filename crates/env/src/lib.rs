@@ -7,10 +7,12 @@
 //! its futures can be polled on any thread, which lets the mount answer a request where it read it.
 
 mod frame;
+mod inheriting;
 mod keys;
 mod lobby;
 mod marks;
 mod names;
+mod ration;
 mod real;
 mod signal;
 mod socket;
@@ -34,6 +36,7 @@ use shoal_format::Timestamp;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
+pub use inheriting::InheritingMutex;
 pub use keys::Keys;
 pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
@@ -86,8 +89,8 @@ pub enum Lane {
     Search(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
-    /// A mount's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
-    /// First hits have a thread apart from long searches.
+    /// A node's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
+    /// First hits have a thread apart from long searches, with real-time priority for a tenth of its time.
     Query { is_long: bool },
 }
 
@@ -105,6 +108,10 @@ pub trait Host: Send + Sync {
     /// How many different threads [`Lane::PromptOn`] can name.
     fn prompt_threads(&self) -> usize {
         1
+    }
+    /// Whether a task can have to wait for a processor. In the simulation, computing takes no time.
+    fn can_be_crowded(&self) -> bool {
+        false
     }
     /// The time of day, which may jump. Only for files' times.
     fn wall_time(&self) -> Timestamp;

@@ -4,7 +4,8 @@
 //! caller has just looked that name up, with the directory locked.
 //!
 //! Before any other lookup the kernel checks the directory's permissions, and so asks for its attributes. Two lookups with
-//! no such request between them are therefore those of one `rename`. None of this holds for callers that can't be told apart (`unseen`).
+//! no such request between them are therefore those of one `rename`. None of this holds for callers that can't be told apart (`unseen`),
+//! or while directories' attributes are lent (`mounted/lending.rs`).
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -60,13 +61,14 @@ struct Tables {
 #[derive(Default)]
 struct Thread {
     /// The latest first, and each name once.
-    found: VecDeque<(Place, Option<Entry>)>,
+    found: VecDeque<(Place, Option<Entry>, Instant)>,
     /// How many of those have come since it last asked for attributes.
     in_a_row: usize,
     /// Its last two came so, and we haven't yet had the rename.
     is_renaming: bool,
     /// The files whose attributes it last asked for, the latest first, since it changed a name.
     asked_about: [Option<Ino>; 2],
+    last_asked: Instant,
     /// The name whose change it was last refused as stale, and so is about to look up again.
     refused: Option<Place>,
     /// The directories for which it has been given stand-ins.
@@ -103,9 +105,9 @@ impl Sightings {
         thread.passing = None;
         // The kernel asks twice for a name that has changed.
         let is_repeated =
-            thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, _)| is(at, dir, name));
-        thread.found.retain(|(place, _)| !is(place, dir, name));
-        thread.found.push_front(((dir, name.to_vec()), found));
+            thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, ..)| is(at, dir, name));
+        thread.found.retain(|(place, ..)| !is(place, dir, name));
+        thread.found.push_front(((dir, name.to_vec()), found, now));
         thread.found.truncate(if asker.thread == 0 { KEPT_OF_UNSEEN } else { KEPT });
         thread.in_a_row += usize::from(!is_repeated);
         // The kernel goes no further after an error, or with one file under both names.
@@ -117,6 +119,7 @@ impl Sightings {
     pub fn note_attributes(&self, asker: Asker, ino: Ino, now: Instant) {
         let tables = &mut *self.0.lock();
         let thread = tables.thread(asker, now);
+        thread.last_asked = now;
         (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
     }
 
@@ -138,6 +141,11 @@ impl Sightings {
         self.0.lock().threads.get(&key(asker)).map(|thread| thread.last).unwrap_or_default()
     }
 
+    /// When it last asked for attributes.
+    pub fn last_asked(&self, asker: Asker) -> Instant {
+        self.0.lock().threads.get(&key(asker)).map(|thread| thread.last_asked).unwrap_or_default()
+    }
+
     pub fn is_renaming(&self, asker: Asker) -> bool {
         self.0.lock().threads.get(&key(asker)).is_some_and(|thread| thread.is_renaming)
     }
@@ -151,7 +159,7 @@ impl Sightings {
     /// or is asking about the directory for the second time.
     pub fn may_hold_lock(&self, asker: Asker, dir: Option<Ino>) -> bool {
         let has_looked =
-            |thread: &Thread| thread.found.iter().any(|(at, _)| dir.is_none_or(|dir| dir == at.0));
+            |thread: &Thread| thread.found.iter().any(|(at, ..)| dir.is_none_or(|dir| dir == at.0));
         self.0
             .lock()
             .threads
@@ -163,8 +171,13 @@ impl Sightings {
     pub fn source(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<(Place, Entry)> {
         let threads = &self.0.lock().threads;
         let thread = threads.get(&key(asker))?;
-        let (place, found) = thread.found.iter().take(thread.in_a_row).find(|(at, _)| !is(at, dir, name))?;
+        let (place, found, _) =
+            thread.found.iter().take(thread.in_a_row).find(|(at, ..)| !is(at, dir, name))?;
         Some((place.clone(), (*found)?))
+    }
+
+    pub fn last_lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Instant> {
+        Some(self.0.lock().threads.get(&key(asker))?.found.iter().find(|(place, ..)| is(place, dir, name))?.2)
     }
 
     pub fn note_refusal(&self, asker: Asker, place: Place) {
@@ -195,6 +208,6 @@ impl Sightings {
         let thread = threads.get_mut(&key(asker))?;
         (thread.in_a_row, thread.is_renaming, thread.asked_about) = (0, false, [None; 2]);
         thread.refused = None;
-        thread.found.remove(thread.found.iter().position(|(place, _)| is(place, dir, name))?)?.1
+        thread.found.remove(thread.found.iter().position(|(place, ..)| is(place, dir, name))?)?.1
     }
 }

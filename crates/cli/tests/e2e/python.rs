@@ -23,6 +23,11 @@ fn files() {
 }
 
 #[test]
+fn tables() {
+    run("tables", "");
+}
+
+#[test]
 fn import() {
     run("import", NO_TIMED_COMMITS);
 }

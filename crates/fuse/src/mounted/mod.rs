@@ -5,6 +5,8 @@ mod clearings;
 mod data;
 mod droppers;
 mod ends;
+mod lending;
+mod lent_names;
 mod lock_ranges;
 mod modes;
 mod moves;
@@ -34,6 +36,7 @@ use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
 use crate::known::Known;
+use crate::lent_names::LentNames;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
@@ -58,6 +61,7 @@ pub struct Mounted {
     pub revoker: Revoker,
     kept_sizes: Arc<KeptSizes>,
     kept_modes: KeptModes,
+    lending: Mutex<lending::Lending>,
     pub warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub twins: Arc<Twins>,
@@ -74,6 +78,7 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     droppers: Droppers,
+    lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
     sightings: Sightings,
     unlinkers: Unlinkers,
@@ -108,6 +113,7 @@ impl Mounted {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
             kept_modes: KeptModes::default(),
+            lending: Mutex::default(),
             revoker,
             warden,
             held,
@@ -122,6 +128,7 @@ impl Mounted {
             known,
             moves,
             droppers: Droppers::default(),
+            lent_names: Arc::default(),
             gates: Arc::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),

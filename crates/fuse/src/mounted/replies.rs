@@ -1,6 +1,6 @@
 //! Replies, and above all those with a name or attributes.
 //!
-//! The kernel is given no timeout for either. It starts one only when the caller next runs, which may be after the lock
+//! The kernel is given no timeout for either, but by `lending`. It starts one only when the caller next runs, which may be after the lock
 //! has gone, and it answers from its cache even while the node is paused.
 
 use std::io::IoSlice;
@@ -21,9 +21,9 @@ use crate::convert;
 use crate::owners::Asker;
 
 /// For how long the kernel may go by a name or attributes without asking again.
-const NO_TIME: &Duration = &Duration::ZERO;
+pub(super) const NO_TIME: &Duration = &Duration::ZERO;
 /// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
+pub(super) const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache, and come to us even if the file has a twin.
 const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.
@@ -31,7 +31,7 @@ const INODE_BYTES: u64 = 128;
 
 impl Mounted {
     /// The kernel is about to be sent `attr`.
-    fn offer(&self, attr: &Attr) {
+    pub(super) fn offer(&self, attr: &Attr) {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
@@ -53,6 +53,9 @@ impl Mounted {
     }
 
     pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
+        if attr.file_type == FileType::Directory {
+            self.count_asks_anew(attr.ino);
+        }
         self.known.found(dir, name, attr);
         self.offer(attr);
         reply.entry(NO_TIME, shown, GENERATION);
@@ -76,7 +79,7 @@ impl Mounted {
         flags: i32,
     ) {
         let (handle, _) = self.new_handle(asker.account(), 0, attr.ino, flags);
-        match self.lend_twin(attr.ino, handle, asker.thread).await {
+        match self.lend_twin(attr.ino, handle, asker.thread, None).await {
             Ok(backing) => self.created_as(reply, attr, &convert::attr(attr), (handle, backing, flags)),
             Err(error) => {
                 self.withhold(attr.ino);

@@ -122,10 +122,12 @@ impl Mounted {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, setter.thread, attr.ino, flags));
         self.revoker.open_files.note_appender(ino, setter.thread);
         self.outwait_unguarded(ino).await;
-        let backing = match self.lend_twin(ino, handle, setter.thread).await {
+        let backing = match self.lend_twin_to(ino, crate::pages::Creator { handle, setter }).await {
             Ok(backing) => backing,
             Err(error) => {
                 self.withhold(ino);
+                // The kernel won't know that the directory has changed.
+                self.node.end_loan(setter.locked);
                 return reply.error(convert::errno(&error));
             }
         };

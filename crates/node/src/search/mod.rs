@@ -1,4 +1,4 @@
-//! Searching by tag, with no locks and no pins.
+//! Searching by tags and attributes, with no locks and no pins.
 //!
 //! A search asks the server where its tags' entries are, and reads them from the disk. If a block has
 //! been freed and reused meanwhile, its checksum says so; the search then takes a new snapshot and
@@ -7,11 +7,14 @@
 //!
 //! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
 //!
-//! A caller decides how much work a search is. So all of that is done in the caller's task, and none under the node's mutex.
+//! A caller decides how much work a search is. So none of that is done under the node's mutex, and all in the caller's task
+//! but for an exact search's first hits.
 
+mod candidates;
 mod connections;
 mod counts;
 mod covered;
+mod explain;
 mod found;
 mod gaps;
 mod given;
@@ -22,20 +25,25 @@ mod paths;
 mod plan;
 mod sifter;
 mod snapshot;
+mod subtree;
+mod tally;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Instant, Mark};
+use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
+use self::candidates::Candidates;
 pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
 pub use self::covered::{Astray, Cover, Covered, Witness};
+pub use self::explain::{EXPLAINING, Explainer};
 pub use self::found::Found;
 use self::given::Given;
 use self::metered::Metered;
@@ -44,6 +52,7 @@ use self::own::Overlay;
 use self::plan::Plan;
 use self::sifter::{HeadStart, Sifter};
 use self::snapshot::Snapshots;
+use self::subtree::Waste;
 use crate::{Caller, Error, Node, Result};
 
 /// The first batch is small, so that it comes soon. Later ones grow, to share more reads.
@@ -57,6 +66,8 @@ const LARGEST_BATCH: usize = 32 << 10;
 const PATH_BYTES: usize = 2 << 20;
 /// After so many bare inode numbers for each hit, it is worth asking where the next file is.
 const SPARSE: usize = 1024;
+/// Scanning so many inodes costs about what trying one candidate does.
+const SCANNED_PER_CANDIDATE: u64 = 8;
 
 #[derive(Debug, Clone)]
 pub struct Query {
@@ -67,6 +78,8 @@ pub struct Query {
     pub under: Option<Ino>,
     /// Paths are most of a selective search's cost.
     pub paths: bool,
+    /// Each hit has a cell for each of these.
+    pub columns: Vec<Column>,
     pub limit: Option<u64>,
     /// Only files that it could find with `find` and `getfattr` from `top` are found.
     pub caller: Caller,
@@ -75,7 +88,15 @@ pub struct Query {
 impl Query {
     /// For the paths of all the files that match, as root.
     pub fn new(filter: Filter) -> Self {
-        Self { filter, top: Ino::ROOT, under: None, paths: true, limit: None, caller: Caller::ROOT }
+        Self {
+            filter,
+            top: Ino::ROOT,
+            under: None,
+            paths: true,
+            columns: Vec::new(),
+            limit: None,
+            caller: Caller::ROOT,
+        }
     }
 
     /// The same, for the files that have all of these tags.
@@ -84,11 +105,27 @@ impl Query {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Hit {
     pub ino: Ino,
     /// From the directory that was searched, with no leading slash. Empty unless paths were asked for.
     pub path: Vec<u8>,
+    /// As they were at one moment when the file matched. [`Hit::into_row`] completes them.
+    pub cells: Box<[Cell]>,
+}
+
+impl Hit {
+    /// Its cells, with the path and the inode number filled in.
+    pub fn into_row(mut self, columns: &[Column]) -> Box<[Cell]> {
+        for (cell, column) in self.cells.iter_mut().zip(columns) {
+            match column {
+                Column::Path => *cell = Cell::Text(std::mem::take(&mut self.path)),
+                Column::Inode => *cell = Cell::Number(self.ino.0),
+                Column::Attribute(_) | Column::Tag(_) => {}
+            }
+        }
+        self.cells
+    }
 }
 
 pub struct Search {
@@ -100,6 +137,14 @@ pub struct Search {
     /// Until the first batch has been found.
     asks_leader: bool,
     matches: Option<Matches>,
+    /// If there are any, the index isn't asked.
+    candidates: Option<Candidates>,
+    /// It has no filter, and gives every name of each candidate.
+    every_name: bool,
+    /// It has no filter, and gives every key of each candidate.
+    every_key: bool,
+    /// `None` if the whole volume is searched, or the directory has been listed.
+    waste: Option<Waste>,
     snapshots: Snapshots,
     /// Every match up to this one has been given, or is in `unspelled`.
     after: Ino,
@@ -124,18 +169,30 @@ impl Node {
 
     /// A pass through the matches beyond `after`, for [`Once`]. After a rename it may give two files one path.
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
-        Search::new(Metered::new(&self.core), query, after)
+        Search::new(Metered::unbegun(&self.core), query, after)
+    }
+
+    /// Every path from `top` to each of these files that the caller's `find -inum` would give, in order of inode.
+    pub fn paths_of(&self, mut inos: Vec<Ino>, top: Ino, caller: Caller) -> Search {
+        inos.retain(|ino| i64::try_from(ino.0).is_ok());
+        let search = self.search_after(Query { top, caller, ..Query::tags([]) }, Ino(0));
+        Search { candidates: Some(Candidates::listed(inos)), every_name: true, waste: None, ..search }
     }
 }
 
 impl Search {
     fn new(core: Metered, query: Query, after: Ino) -> Self {
+        let plan = Plan::new(&core.settings, &query.filter);
         Self {
-            plan: Plan::new(&core.settings, &query.filter),
             is_steady: query.top == Ino::ROOT
                 && query.under.is_none()
-                && query.filter.is_anchored()
-                && query.filter.is_exact(),
+                && plan.for_the_index().is_anchored()
+                && plan.is_exact(),
+            candidates: plan.needs_scan().then(Candidates::by_scan),
+            every_name: false,
+            every_key: false,
+            waste: (query.under.unwrap_or(query.top) != Ino::ROOT).then(Waste::default),
+            plan,
             asks_leader: true,
             matches: None,
             snapshots: Snapshots::default(),
@@ -163,8 +220,25 @@ impl Search {
 
     /// The same, but gives no hits rather than go on for long without any.
     pub async fn step(&mut self) -> Result<Option<Vec<Hit>>> {
+        if self.core.has_begun() || !self.is_awaited() || !self.core.env.can_be_crowded() {
+            return self.step_here().await;
+        }
+        // On a crowded machine the caller's thread would queue for a processor after each round trip.
+        // A copy takes the step, so that a cancellation loses nothing.
+        let mut copy = Self::new(self.core.clone(), self.query.clone(), self.after);
+        (copy.began, copy.given) = (self.began, Ok(matches!(self.given, Ok(Some(_))).then(Given::default)));
+        let stepping = async move { (copy.step_here().await, copy) };
+        let found;
+        (found, *self) = self.core.env.start(shoal_env::Lane::Query { is_long: false }, stepping).await;
+        found
+    }
+
+    async fn step_here(&mut self) -> Result<Option<Vec<Hit>>> {
+        self.core.begin();
         let found = self.find().await;
-        self.core.with(|state| state.count_search(&mut self.began, &found));
+        if self.began.is_some() || found.is_err() {
+            self.core.with(|state| state.count_search(&mut self.began, &found));
+        }
         found
     }
 
@@ -191,8 +265,11 @@ impl Search {
 
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
         match self.query.filter.conditions().len() {
-            0 => return Err(Error::Invalid("a search needs a tag")),
-            1..=MAX_QUERY_TAGS => {}
+            0 if !self.every_name && !self.every_key => return Err(Error::Invalid("a search needs a tag")),
+            _ if self.query.columns.len() > MAX_QUERY_TAGS => {
+                return Err(Error::Invalid("a search has too many columns"));
+            }
+            0..=MAX_QUERY_TAGS => {}
             _ => return Err(Error::Invalid("a search has too many tags")),
         }
         self.given.as_ref().map_err(Error::clone)?;
@@ -220,7 +297,27 @@ impl Search {
     }
 
     async fn find_more(&mut self) -> Result<()> {
-        self.core.set_awaited(self.is_short() && self.query.filter.is_exact());
+        if self.sifter().needs_times() {
+            // Our own stamps on directories aren't laid over a view.
+            self.core.own.commit(&self.core).await?;
+        }
+        if let Some(budget) = self.waste.as_mut().and_then(Waste::take_budget) {
+            self.core.set_awaited(false);
+            let dir = self.query.under.unwrap_or(self.query.top);
+            if let Some(inos) = Box::pin(subtree::list(&self.core, dir, budget)).await? {
+                (self.candidates, self.matches, self.waste) = (Some(Candidates::listed(inos)), None, None);
+            }
+        }
+        if let Some(candidates) = &mut self.candidates {
+            let next = candidates.next(&self.core, &self.query.filter, self.after, self.batch);
+            let (inos, progress) = Box::pin(next).await?;
+            let (all, sifted) = self.sifter().sift(&self.core, &inos).await?;
+            let passed = progress.map_or(0, |progress| progress.0.saturating_sub(self.after.0));
+            self.waste.iter_mut().for_each(|waste| waste.add(passed / SCANNED_PER_CANDIDATE));
+            self.advance(all, &inos, sifted, progress);
+            return Ok(());
+        }
+        self.core.set_awaited(self.is_short() && self.plan.is_exact());
         self.plan.take_overrides(&self.core).await?;
         if self.asks_leader {
             let is_done = self.find_by_leader().await?;
@@ -291,13 +388,26 @@ impl Search {
     }
 
     fn sifter(&self) -> Sifter<'_> {
-        let Query { ref filter, top, under, paths, ref caller, .. } = self.query;
-        Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths }
+        let Query { ref filter, top, under, paths, ref columns, ref caller, .. } = self.query;
+        let is_tried =
+            (self.plan.needs_trial() || self.candidates.is_some() || !columns.is_empty()) && !self.every_name;
+        Sifter {
+            caller,
+            top,
+            under,
+            trial: is_tried.then_some(filter),
+            paths,
+            columns,
+            every_name: self.every_name,
+            every_key: self.every_key,
+        }
     }
 
     /// Takes the hits among the first `sifted` of `inos`, and says whether that was all of those. Any further
     /// matches are above `progress`.
     fn advance(&mut self, all: Vec<Found>, inos: &[Ino], sifted: usize, progress: Option<Ino>) -> bool {
+        let hits: usize = all.iter().map(|found| found.hits.len()).sum();
+        self.waste.iter_mut().for_each(|waste| waste.add(sifted.saturating_sub(hits) as u64));
         for mut found in all {
             found.hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
             self.left -= found.hits.len() as u64;

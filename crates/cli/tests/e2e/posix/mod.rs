@@ -87,6 +87,13 @@ scenarios! {
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1",
     }
+    lent_names {
+        a_name_in_steady_use_is_gone_once_another_node_has_seen_it_go: "--nodes 3 --servers 1",
+        a_name_in_steady_use_is_moved_and_removed_by_either_node: "--nodes 2 --servers 1",
+        a_name_that_is_wanted_before_its_loan_begins_is_given_up: "--nodes 3 --servers 1 --set lease=1h",
+        a_path_in_steady_use_takes_no_lookup_of_its_directories: "--nodes 2 --servers 1",
+        a_starved_rename_that_went_by_a_kept_name_loses_to_another_nodes: "--nodes 2 --servers 1",
+    }
     moves {
         a_working_directory_follows_another_nodes_renames: "--nodes 2 --servers 1",
         a_parent_is_right_though_the_node_was_paused_during_the_move: "--nodes 2 --servers 1",
@@ -148,6 +155,14 @@ scenarios! {
         a_starved_lookup_keeps_no_former_attributes_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_name_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
+    }
+    loans {
+        a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
     }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
@@ -220,6 +235,7 @@ scenarios! {
         a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
     }
     setters {
+        a_reader_fails_no_starved_create_that_only_writes: "--nodes 2 --set lock_idle_time=1h",
         an_append_waits_for_a_starved_caller_that_the_mount_cannot_see: "--nodes 2",
         callers_that_the_mount_cannot_see_change_files_as_usual: "--nodes 2",
         an_append_waits_for_a_starved_link: "--nodes 2 --set lock_idle_time=1h",
@@ -261,6 +277,12 @@ scenarios! {
         many_deep_trees_are_searched_a_few_at_a_time: "--nodes 2 --servers 1",
         a_path_that_is_too_deep_is_refused_only_to_those_who_would_be_given_it: "--nodes 2 --servers 1",
     }
+    attributes {
+        random_queries_and_their_tables_match_a_walk_under_churn_and_a_failover: "--nodes 3 --set page_bytes=256 \
+            --set rest_time=0s --set node_cache_bytes=0 --set search_tried_files=4 --set merge_delay=20ms",
+        a_directory_that_nodes_share_has_the_time_that_stat_gives: "--nodes 2 --servers 1 --set busy_time=1h \
+            --set commit_interval=1h --set lock_idle_time=1h",
+    }
     queries {
         random_queries_match_a_walk_while_the_index_is_compacted: "--nodes 3 --servers 1 --set page_bytes=256 \
             --set list_entries=8 --set compact_fan_in=2 --set compact_delay=10ms --set compact_slice_entries=200 \
@@ -292,6 +314,8 @@ scenarios! {
         the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function: "--nodes 1 --servers 1",
         permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
         nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
+        a_long_series_of_files_needs_no_request: "--nodes 2 --servers 1 --set lease=30s",
+        a_path_that_the_library_follows_obeys_every_change: "--nodes 2 --servers 1",
         what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",
         a_full_volume_refuses_the_call_that_does_not_fit: "--nodes 2 --servers 1 --size 128MiB",
         archivers_go_through_the_ring_and_leave_the_same_tree: "--nodes 2 --servers 1",
