@@ -157,6 +157,15 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [The trials of old disks, told in claims](decisions/trials-of-claims.md)
 - [On Ceph the pool is the witness](decisions/witnesses-on-ceph.md)
 - [Witnesses say which disk is the volume](decisions/witnesses-say-which-disk-is-the-volume.md)
+- [A ring that walks no path](decisions/a-ring-that-walks-no-path.md)
+- [A small directory is listed, and a user's count is still slow](decisions/a-small-directory-is-listed.md)
+- [Adding up a busy directory's stamps](decisions/adding-up-stamps.md)
+- [A search's first hits run at real-time priority](decisions/first-hits-at-real-time-priority.md)
+- [Tags from a manifest](decisions/importing-tags.md)
+- [Reading credentials late, and lending attributes](decisions/lending-attributes.md)
+- [Lending the kernel directories' names](decisions/lent-names.md)
+- [Searching by size, time, owner, type and name, and printing tables](decisions/search-by-attributes.md)
+- [A snapshot is a checkpoint that is kept](decisions/snapshots.md)
 - [What independent checks found in the hidden mount and the witnesses](decisions/checks-of-the-redesigns.md)
 
 ## Bugs
@@ -216,7 +225,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
 - [L43](bug-L43-tried-backup-served.md): after the fix of H38, a backup that had been tried out was served in its original's place
 - [L44](bug-L44-old-disk-after-a-move-back.md): an old disk was served after its volume had moved away and back
-- [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open, from reading, for values that an earlier build wrote)
+- [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting
 - [L70](bug-L70-small-mapped-files-eat-the-reserve.md): stores to small mapped files used up a full volume's reserve
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
@@ -224,11 +233,11 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L102](bug-L102-shared-prefixes-of-format-7.md): a volume that format 7 filled with tags that share prefixes couldn't be emptied
 - [L220](bug-L220-truncations-spend-the-reserve.md): truncations that freed nothing used up a full volume's reserve
 - [L324](bug-L324-sync-just-after-a-direct-read.md): `fsync` returned without saving a direct read into a mapping
-- [L325](bug-L325-close-just-after-a-direct-read.md): a direct read into a mapping was lost if the file was closed just after it (open for a slow read into a file that has no descriptor)
+- [L325](bug-L325-close-just-after-a-direct-read.md): a direct read into a mapping was lost if the file was closed just after it
 - [L380](bug-L380-opens-beside-a-direct-read.md): another program's `open` lost a direct read into a mapping, and a sync succeeded
 - [L520](bug-L520-more-than-eight-fillers.md): of more than eight programs that lost direct reads into one file, some weren't told
-- [L521](bug-L521-read-into-anothers-page.md): a direct read into a page that another program faulted in is lost silently (open)
-- [L222](bug-L222-tiny-slices.md): very short slices can still stop a volume of shared prefixes from deleting (open)
+- [L521](bug-L521-read-into-anothers-page.md): a direct read into a page that another program faulted in is lost silently
+- [L222](bug-L222-tiny-slices.md): very short slices can still stop a volume of shared prefixes from deleting
 - [L100](bug-L100-too-many-chunks-to-begin.md): on a full volume, compaction chose more chunks than it could begin with
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
@@ -238,7 +247,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L133](bug-L133-store-writes-by-path.md): a running store wrote its state into the backup that had taken its path
 - [L138](bug-L138-ceph-copy-takes-added-image.md): on Ceph a copy passed for another name of its original, and ruined it
 - [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
-- [L146](bug-L146-cleared-after-growing.md): bytes in a mapped file's new room, or in a new hole, became zeros (open for a store into a hole on the same node)
+- [L146](bug-L146-cleared-after-growing.md): bytes in a mapped file's new room, or in a new hole, became zeros
 - [L170](bug-L170-flush-skips-a-dropped-write.md): a flush could skip a write that had been dropped
 - [L172](bug-L172-zeroed-after-growing.md): zeroing a range past the end wiped another node's write
 - [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
@@ -337,17 +346,17 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
 - [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
 - [W212](bug-W212-mount-answers-before-its-warden-is-known.md): a new mount answered before the leader knew of its warden
-- [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time (open for a file that the node can neither open nor borrow)
+- [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time
 - [W198](bug-W198-way-through-an-ended-thread.md): after the fix of L190, an mtime was replaced on a user's mount if the thread that had stored was gone
 - [W250](bug-W250-ready-too-soon.md): a server said that it was ready, and then refused its disks
 - [W256](bug-W256-python-in-another-locale.md): in a locale that isn't UTF-8, a Python search gave another file's path
 - [W257](bug-W257-status-blames-the-servers.md): `shoal status` blamed the servers when an added disk's store was down
 - [W312](bug-W312-stat-beside-own-truncation.md): `stat` gave an old size beside its own node's `truncate`, after another node had shown the new one
 - [W331](bug-W331-df-after-emptying.md): `df` went on showing an emptied volume as full, while other changes kept coming
-- [W321](bug-W321-lock-from-the-end.md): a lock from `SEEK_END` covered the wrong bytes (open for a caller that the node can't see)
+- [W321](bug-W321-lock-from-the-end.md): a lock from `SEEK_END` covered the wrong bytes
 - [W330](bug-W330-check-of-a-deleted-file.md): `shoal check` called a volume damaged for data that had been deleted
 - [W420](bug-W420-add-a-copy-of-a-disk.md): `add-disk` said that a copy of one of the volume's disks was part of it
-- [W411](bug-W411-unread-after-an-outage.md): on a user's mount, `FIONREAD` stayed wrong after an outage (open for a mount that has been detached)
+- [W411](bug-W411-unread-after-an-outage.md): on a user's mount, `FIONREAD` stayed wrong after an outage
 - [W410](bug-W410-leap-second.md): a leap second compared as the second before it
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
@@ -432,11 +441,11 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H241](bug-H241-functions-that-the-library-lacks.md): `shoal run` offered functions that an older C library lacks
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H180](bug-H180-mistyped-store.md): one mistyped `shoal up --store` made every later start fail
-- [H181](bug-H181-mount-that-met-only-a-copy.md): a machine that has mounted only a copy refuses the original (open)
-- [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused (open)
+- [H181](bug-H181-mount-that-met-only-a-copy.md): a machine that has mounted only a copy refuses the original
+- [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused
 - [H186](bug-H186-move-to-where-a-copy-was.md): the true disk was refused at the address where a plain copy had been tried out (partly open)
 - [H187](bug-H187-true-disk-after-an-older-id.md): a store's machine that has served an older backup refuses the true disk (partly open)
-- [H230](bug-H230-rehearsed-move-and-a-new-server.md): after the fix of L185, a new server refuses the true disk where a move was rehearsed (open)
+- [H230](bug-H230-rehearsed-move-and-a-new-server.md): after the fix of L185, a new server refuses the true disk where a move was rehearsed
 - [H301](bug-H301-stores-protocol-kept-its-number.md): the stores' protocol had new requests under its old number
 - [H302](bug-H302-copy-that-an-earlier-build-mounted.md): after the fix of L182, an upgraded machine refused a volume or its accepted copy
 - [H303](bug-H303-drill-after-a-missed-restore.md): after the fix of L182, a machine that missed a restore and mounted a copy refused the running volume
@@ -445,24 +454,24 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H231](bug-H231-store-upgraded-too-soon.md): one start of the new store kept a cluster of format 7 from its own disk
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
-- [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)
+- [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it
 - [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
 - [H101](bug-H101-deletion-waits-for-held-work.md): a deletion on a full volume waited for a compaction that was held
-- [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open on a user's mount)
+- [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space
 - [H210](bug-H210-fault-beside-an-overdue-look.md): after the last fix of L40, a fault can give `SIGBUS` where bytes would have become zeros (open)
 - [H211](bug-H211-sqlite-at-a-former-end.md): SQLite gave "disk I/O error" on nodes that can't trace their callers (partly open)
-- [H290](bug-H290-an-open-for-each-dropped-page.md): after a fix of L13, plain reads from a local disk make a recall slow (open)
+- [H290](bug-H290-an-open-for-each-dropped-page.md): after a fix of L13, plain reads from a local disk make a recall slow
 - [H291](bug-H291-append-waits-for-a-stuck-probe.md): after the fix of H211, appends stalled for half a second beside a mapping (open beside `O_APPEND`)
 - [H173](bug-H173-deleting-slows-after-a-crash.md): a minute after a crash, deleting from a full volume nearly stopped (open)
 - [H221](bug-H221-outage-ends-a-wait-for-space.md): an outage turned a wait for a deleted file's space into `ENOSPC`
 - [H191](bug-H191-unlink-waits-for-a-look.md): after a fix of L40, `unlink` and `rename` took 100 ms on a user's mount
-- [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease (open for a holder that it can't see)
+- [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease
 - [H251](bug-H251-server-before-its-route.md): a server with `--wait` exited if it had no route to its stores yet
-- [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs kept other nodes from the file (open if the reads hardly pause)
+- [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs kept other nodes from the file
 - [H196](bug-H196-sync-fails-after-a-long-read.md): after the fix of L194, a sync failed after a long direct read into a mapping
-- [H200](bug-H200-sync-fails-after-a-flushed-read.md): a sync fails after a direct read that the kernel wrote back, and an `mmap` (open)
-- [H201](bug-H201-sync-fails-for-an-unreadable-file.md): after the fix of L193, a sync can fail needlessly if the node can't open the file (open)
+- [H200](bug-H200-sync-fails-after-a-flushed-read.md): a sync fails after a direct read that the kernel wrote back, and an `mmap`
+- [H201](bug-H201-sync-fails-for-an-unreadable-file.md): after the fix of L193, a sync can fail needlessly if the node can't open the file
 - [H252](bug-H252-unread-searches.md): a Python program that had begun many searches waited for itself
 - [H253](bug-H253-log-that-stalls.md): a leader whose log blocked kept the lead and served nobody
 - [H254](bug-H254-name-server-down.md): with one name server down, no store could be reached by name
@@ -476,13 +485,13 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H450](bug-H450-outage-fails-a-deletion.md): a store's outage made a deletion on a full volume fail with `ENOSPC`
 - [H322](bug-H322-append-under-a-limit.md): under a limit on file sizes, an append failed after another node had emptied the log (open for a limit that is set after the `open`)
 - [H412](bug-H412-append-under-a-limit-in-an-outage.md): under a limit on file sizes, an append during an outage gets `SIGXFSZ` (open)
-- [H400](bug-H400-syncs-after-a-failed-write-back.md): after one failed write-back, every new descriptor of the file fails its sync (open)
-- [H401](bug-H401-read-after-a-failed-write-back.md): a failed write-back of a mapping makes the next `read` of the file fail (open)
-- [H510](bug-H510-direct-read-stalls-beside-opens.md): a direct read into a mapping can stall for a lease beside other programs' opens (open)
-- [H511](bug-H511-errors-after-a-quick-direct-read.md): after a quick direct read into a mapping, other programs' reads and syncs can fail (open)
+- [H400](bug-H400-syncs-after-a-failed-write-back.md): after one failed write-back, every new descriptor of the file fails its sync
+- [H401](bug-H401-read-after-a-failed-write-back.md): a failed write-back of a mapping makes the next `read` of the file fail
+- [H510](bug-H510-direct-read-stalls-beside-opens.md): a direct read into a mapping can stall for a lease beside other programs' opens
+- [H511](bug-H511-errors-after-a-quick-direct-read.md): after a quick direct read into a mapping, other programs' reads and syncs can fail
 - [H320](bug-H320-ingests-at-once.md): `ingest(skip_existing=True)` raised `FileExistsError` beside another run
 - [H271](bug-H271-hellos-that-arrive-slowly.md): a failover can fence nodes whose locks take over a lease to send (open)
-- [H260](bug-H260-lock-after-a-set-mtime.md): after a fix of W141, a lock can outlast its `close` for a moment (open)
+- [H260](bug-H260-lock-after-a-set-mtime.md): after a fix of W141, a lock can outlast its `close` for a moment
 - [H305](bug-H305-fill-that-never-ends.md): writers that filled a volume once got no `ENOSPC` in 100 s (open)
 - [H270](bug-H270-hellos-with-many-locks.md): with many file locks held, one failover stalled the whole cluster
 - [H431](bug-H431-ftruncate-beside-a-stat.md): an unseen `ftruncate` gets `EAGAIN` on a lone node, beside a `stat` (open)
@@ -511,6 +520,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [N3: a listing that a new descriptor resumed skipped names](bugs/N3-offsets-in-directories.md)
 - [N4: a search gave one path twice](bugs/N4-path-given-twice.md)
 - [N5: a busy directory's times changed when it didn't](bugs/N5-times-of-a-busy-directory.md)
+- [An independent check of the last losses and wrong answers](bugs/K-check-of-the-last-cases.md)
+- [L610 and L611: claims guard only a volume's first disk](bugs/L610-L611-further-disks-and-claims.md)
+- [W23: the last cases were our own time limits](bugs/W23-no-time-limits.md)
+- [W600, H602 and H210: one failed read of a page](bugs/W600-splice-that-stops-short.md)
 - [T600: a test of giving up damaged more than it meant to](bugs/T600-damage-in-a-middle-level.md)
 - [T601: the benchmark's report missed what happened last](bugs/T601-report-that-missed-a-fence.md)
 - [T602: ten tests stood still together, and three left a node behind](bugs/T602-tests-that-stood-still-together.md)
