@@ -33,7 +33,7 @@ def is_changed_in_bulk(tags, keys):
 
     size, retag, skipped, complete = (1 << 14) - 1, 3, 5, 3
     send, receive = (way << 30 | size << 16 | ord("S") << 8 | number for way, number in [(1, 0xE0), (2, 0xE1)])
-    ask, answers = bytes([retag]) + listed(tags) + listed(keys) + b"\x0cshared/file\0", b""
+    ask, answers = bytes([retag, 1]) + listed(tags) + listed(keys) + b"\x0cshared/file\0", b""
     top = os.open(".", os.O_RDONLY)
     try:
         fcntl.ioctl(top, send, bytearray((struct.pack("<H", len(ask)) + ask).ljust(size, b"\0")))
