@@ -103,8 +103,8 @@ fn a_batch_of_retags_is_bounded_and_odd_paths_in_it_change_nothing() {
         "d/a\n"
     );
 
-    // No tags, and 32,000 empty paths.
-    ioctl(&dir, SEND, &[6, 0, 3, 0, 0, 0x80, 0xfa, 1]).unwrap();
+    // One change with no tags, and 32,000 empty paths.
+    ioctl(&dir, SEND, &[7, 0, 3, 1, 0, 0, 0x80, 0xfa, 1]).unwrap();
     (0..2).for_each(|_| drop(ioctl(&dir, SEND, &16_000u16.to_le_bytes()).unwrap()));
     assert!(ioctl(&dir, RECEIVE, &[]).unwrap().windows(14).any(|bytes| bytes == b"too many paths"));
     drop(dir);
