@@ -45,7 +45,8 @@ impl State {
         let body = range::body(ticket.ino);
         let is_pinned =
             state.locks.pins.values().flatten().any(|(keys, to)| *keys == body && *to == Intent::Stamp);
-        let is_final = !is_pinned && !state.rings.have_lent(&body);
+        state.rings.note_question(ticket.ino);
+        let is_final = !is_pinned && !state.rings.have_names_in(ticket.ino);
         if let Some(lock) = state.locks.held.get_mut(&body.start).filter(|lock| lock.mode == Mode::Joint) {
             lock.is_stamp_final |= is_final;
         }

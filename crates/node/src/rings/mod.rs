@@ -156,6 +156,20 @@ impl Rings {
         }
     }
 
+    /// For when the server asks for our stamp of a busy directory. It must ask a lessee's node at every reader's request, so
+    /// a lease ends unless it has been used since the last question. The rings must be shut.
+    pub fn note_question(&mut self, dir: Ino) {
+        for ring in &mut self.all {
+            ring.end_names(dir..=dir, |lease| lease.is_joint && lease.looks > 0);
+            ring.names.within_mut(dir..=dir).filter(|lease| lease.is_joint).for_each(|lease| lease.looks = 1);
+        }
+    }
+
+    /// Whether a program can change the directory's names.
+    pub fn have_names_in(&self, dir: Ino) -> bool {
+        self.all.iter().any(|ring| ring.names.within(dir..=dir).next().is_some())
+    }
+
     fn place_of(&self, id: u64) -> Option<usize> {
         self.all.iter().position(|ring| ring.id == id)
     }
