@@ -202,3 +202,30 @@ fn the_only_writer_of_a_busy_directory_takes_it_for_itself() {
         assert!(!nodes[0].node.glance(dir).await.unwrap().is_partial());
     });
 }
+
+#[test]
+fn a_rings_lease_on_a_busy_directory_ends_once_it_is_unused_between_two_readers() {
+    play(0..3, small(), async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        let mut program = shoal_sim::Program::new(&nodes[0]);
+        let mut files = (100..).map(|n| {
+            let at = (dir, format!("own-{n}"));
+            Op::Create { at, kind: FileType::Regular, mode: 0o644, uid: 0, open: false }
+        });
+        for file in files.by_ref().take(20) {
+            program.call(file).await.unwrap();
+        }
+        let mtime = async || nodes[5].node.stat_busy(dir).await.unwrap().mtime;
+        let mut last = mtime().await;
+        for file in files.by_ref().take(5) {
+            program.try_call(&file, None).expect("a lease that is in use stays").unwrap();
+            assert!(std::mem::replace(&mut last, mtime().await) < last);
+        }
+        assert_eq!(mtime().await, last);
+        let file = files.next().unwrap();
+        assert_eq!(program.try_call(&file, None), None);
+        program.call(file).await.unwrap();
+        assert!(mtime().await > last);
+    });
+}
