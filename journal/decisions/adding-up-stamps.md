@@ -58,3 +58,26 @@ A node that makes four changes with none by another between them now takes the d
 | That, with `--random-names --full-paths` | 6,220 | 164 |
 
 Directories that several nodes do write at once still pay as in the first table.
+
+## Rings made it quadratic
+
+All the figures above are of 24 nodes or fewer. With 240, the main job under `shoal run` made 39,000 files a second, half of what `96f414a` makes, though the ring itself had become twice as fast.
+A node with a ring's lease on a shared directory could make no promise, so the leader asked every such node at each check of permissions by any other.
+
+A lease now ends if it hasn't been used since the last question. We tried other numbers of questions, with 160 nodes on 22 cores for 10 s, in the `dev` build:
+
+| Questions that an unused lease outlasts | Files a second |
+|---|---|
+| Any number, as before | 27,657 |
+| 64 | 25,399 |
+| 16 | 38,085; 34,704 |
+| 4 | 45,720; 47,064 |
+| **1** | 59,700; 53,385; 51,714 |
+| None, used or not | 52,471; 60,368 |
+| `deab913e`, with no tally | 46,643 |
+| 1, with `--shared-percent 0` | 188,584 |
+
+We kept 1, so that a program that fills a shared directory keeps its lease beside a reader. That case wasn't timed.
+
+**The last row is the next step.** The 5% of files that go to shared directories take about two thirds of the job's time. Most find no lease, so they go through the mount, whose checks of permissions each need a tally.
+A ring needs no times. If it could ask its node for a lease directly, those files would need no tally at all.
