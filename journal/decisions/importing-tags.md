@@ -24,3 +24,12 @@ Dates saved as serial numbers, accountants' negatives, full-width digits and uni
 
 ## Measured
 
+`bench/tag-import.py` on 500,000 of the main job's files, three tags each, through a mount that had seen none of them, with both passes and the sync. Three runs on 32 cores, without link-time optimisation:
+
+| The rows | Files a second |
+|---|---|
+| In a search's order | 43,783; 47,371; 50,124 |
+| Shuffled | 18,146; 19,203; 20,962 |
+
+So the aim is missed, narrowly for a manifest in order. In one run on a crowded machine the check was a quarter of the time, and the node's profile was flat.
+Only a batch is sorted, so shuffled rows presumably visit each leaf once for each batch. Sorting the whole temporary file is untried. Neither Python nor ten million rows has been timed.
