@@ -526,6 +526,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W600, H602 and H210: one failed read of a page](bugs/W600-splice-that-stops-short.md)
 - [T600: a test of giving up damaged more than it meant to](bugs/T600-damage-in-a-middle-level.md)
 - [T601: the benchmark's report missed what happened last](bugs/T601-report-that-missed-a-fence.md)
+- [T630: the volume with every kind of state lacked stamps](bugs/T630-volume-without-stamps.md)
 - [T602: ten tests stood still together, and three left a node behind](bugs/T602-tests-that-stood-still-together.md)
 - [T603: six tests and a trial that failed together on a slow machine](bugs/T603-slow-machine-and-long-races.md)
 - [L600: a direct read into a mapping, after its page has been dropped](bugs/L600-watches-that-end.md)
