@@ -166,6 +166,7 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [Lending the kernel directories' names](decisions/lent-names.md)
 - [Searching by size, time, owner, type and name, and printing tables](decisions/search-by-attributes.md)
 - [A snapshot is a checkpoint that is kept](decisions/snapshots.md)
+- [The main job after lending](main-job-after-lending.md)
 - [What independent checks found in the hidden mount and the witnesses](decisions/checks-of-the-redesigns.md)
 
 ## Bugs
