@@ -46,7 +46,7 @@ So every daemon has the same requests and the same memory in both histories, and
 A *fault* does merge first, and so does every call on the reader's node. So it takes a page that somebody else brought back during the read.
 
 Another node's `write` of the old value in that moment is undone likewise, as a consequence of K6. We first argued that this too can't be helped, and an independent check refuted that: the read began before the drop,
-so to let every write after the drop win is always a legal order. That takes a list of written ranges which travels with the lock and survives crashes. It is possible, isn't built, and would leave the store as it is.
+so to let every write after the drop win is always a legal order. [It is mended in another way](K6-a-write-that-a-merge-undid.md), which leaves the store as it is.
 The writer can know that the read has returned only by a channel outside the file system, with no sync, close or unlock before it.
 
 ## Tests

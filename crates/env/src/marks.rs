@@ -191,6 +191,8 @@ pub enum Mark {
     LateBytesMerged,
     /// Such pages were let go of.
     WatchesEnded,
+    /// A write first asked the nodes that may have such pages.
+    WatchersAsked,
     /// An open waited for the kernel to finish that of the file's creator.
     CreatorAwaited,
     /// Pages had changed again just after their write-back, and were made dirty in case a direct read had done that.

@@ -108,6 +108,11 @@ impl Key {
         Self::first(ino, Kind::Open)
     }
 
+    /// Never stored, since a regular file has no entries. It is shared by the nodes whose mapped pages of the file may be pinned.
+    pub fn watch(file: Ino) -> Self {
+        Self::first(file, Kind::Entry)
+    }
+
     /// The parent and name of a [`Kind::Link`].
     pub fn as_link(&self) -> Result<(Ino, &[u8]), Malformed> {
         let (parent, name) = self.rest.split_first_chunk().ok_or(Malformed("link key"))?;

@@ -9,7 +9,7 @@ pub const OLDEST_FORMAT: u32 = 7;
 pub const QUIET_BEFORE_UPGRADE: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The version of the messages between node and server. Both ends must have the same.
-pub const PROTOCOL_VERSION: u32 = 15;
+pub const PROTOCOL_VERSION: u32 = 16;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.

@@ -325,6 +325,8 @@ pub enum Notice {
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
     Snapshots { newest: Option<SnapshotId> },
+    /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
+    Overwriting(Range<u64>),
 }
 
 /// A file can't have both at once.

@@ -322,6 +322,15 @@ impl OuterCache for Revoker {
         OptionFuture::from(mounted.map(async |mounted| mounted.collect_all().await)).map(drop).boxed()
     }
 
+    fn may_get_late_bytes(&self, ino: Ino) -> bool {
+        self.mounted.get().and_then(Weak::upgrade).is_some_and(|it| it.pins.may_get_late_bytes(ino))
+    }
+
+    fn merge_late_bytes(&self, ino: Ino, bytes: Range<u64>) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(|it| it.pins.clone().settle_for_writer(ino, bytes))).map(drop).boxed()
+    }
+
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         let (env, setters) = (self.env.clone(), self.setters.clone());
         let mounted = self.mounted.get().and_then(Weak::upgrade);

@@ -58,6 +58,10 @@ pub struct Items {
 pub struct Unknown(pub Key);
 
 impl Items {
+    pub fn cached_inode(&self, ino: shoal_format::Ino) -> Option<shoal_format::inode::Inode> {
+        shoal_format::inode::Inode::decode(&self.get(&Key::inode(ino)).ok()??).ok()
+    }
+
     /// The frozen changes, if any, then the open ones.
     pub fn uncommitted(&self) -> impl DoubleEndedIterator<Item = &Changes> {
         self.frozen.as_deref().into_iter().chain([&self.open])

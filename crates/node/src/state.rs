@@ -113,6 +113,7 @@ pub struct State {
     pub own_kernel: OwnKernel,
     pub onlookers: Onlookers,
     pub owners: Owners,
+    pub watchers: crate::locks::Watchers,
     pub items: Items,
     pub commits: Commits,
     /// Our own runs that the main tree may not hold yet.
@@ -179,6 +180,7 @@ impl Core {
                 own_kernel: OwnKernel::default(),
                 onlookers: Onlookers::default(),
                 owners: Owners::default(),
+                watchers: Default::default(),
                 items: Items::default(),
                 commits: Commits::default(),
                 own_runs: VecDeque::new(),

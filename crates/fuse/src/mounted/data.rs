@@ -195,6 +195,7 @@ impl Mounted {
         self.size_known(ino).await?;
         let mut resizer = None;
         if is_zeroing {
+            Box::pin(self.node.before_punching(ino, offset..end)).await?;
             // The kernel zeroes its pages again once it has the answer. No other node may see the hole, and fill it, before that.
             resizer = Box::pin(self.keep_size(asker.thread, ino)).await.map(|(_, resizer)| resizer);
             self.punch(ino, offset..end, extends, drop_privileges).await?;

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::FileHandle;
-use futures::channel::oneshot;
 use futures::future::{Either, OptionFuture, join, select};
 use futures::{FutureExt, StreamExt, stream};
 use shoal_env::{Lane, Mark};
@@ -94,6 +93,7 @@ impl Mounted {
         if late.is_empty() {
             return Ok(parts);
         }
+        self.pins.discard_if_overwritten(lent.ino, &late);
         let (mut data, mut is_changed) = (parts.concat(), false);
         for late in &late {
             is_changed |=
@@ -162,10 +162,7 @@ impl Mounted {
                 env.sleep(Duration::from_millis(2)).await;
             }
         };
-        // It has a task of its own, so that it is never left half done.
-        let (pins, (settling, settled)) = (self.pins.clone(), oneshot::channel::<()>());
-        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, bytes).await, settling)) });
-        matches!(select(settled, pin!(blocking)).await, Either::Left(_))
+        matches!(select(self.pins.settle_apart(ino, bytes), pin!(blocking)).await, Either::Left(_))
     }
 
     /// For an `msync`, which holds the twin's lock.

@@ -165,6 +165,7 @@ impl Changing<'_> {
             self.drop_held(page).await;
             let mut page =
                 node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge).await?.concat();
+            pins.discard_if_overwritten(ino, std::slice::from_ref(&late));
             if late.merge_into(&mut page) {
                 self.held.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
             }
@@ -173,6 +174,7 @@ impl Changing<'_> {
         }
         self.held.hold_faults(0..0);
         if let Some(twin) = twins.of_file(ino).and_then(|lent| lent.file()).filter(|_| !in_twin.is_empty()) {
+            pins.discard_if_overwritten(ino, &in_twin);
             pins.store(twin, &in_twin, false).await?;
             in_twin.iter().for_each(|late| _ = late.note_merged());
             self.mounted.collect_stores(ino, first..u64::MAX).await;

@@ -215,6 +215,7 @@ impl Node {
             let (set, now) = (judge(txn, file)?, txn.wall_time());
             if let Some(size) = set.size {
                 file.check_not_running(txn)?;
+                self.before_overwriting(txn, ino, size.min(file.size)..size.max(file.size))?;
                 file.resize(txn, size)?;
                 file.mtime = now;
             }

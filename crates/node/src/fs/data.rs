@@ -187,7 +187,9 @@ impl Node {
             let is_tail_kept = !file.size.is_multiple_of(SECTOR)
                 && offset.saturating_add(data.len() as u64) > file.size
                 && txn.state.promises.has_pages(ino, Side::Visible);
-            self.check_unmapped(txn, ino, offset..offset.saturating_add(data.len() as u64))?;
+            let bytes = offset..offset.saturating_add(data.len() as u64);
+            self.before_overwriting(txn, ino, bytes.clone())?;
+            self.check_unmapped(txn, ino, bytes)?;
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(ino);
             Ok(Some(Written { offset, is_tail_kept }))
@@ -348,6 +350,7 @@ impl Node {
     /// Makes a range read as zeros, and frees its space. The size stays.
     pub async fn punch_hole(&self, ino: Ino, offset: u64, len: u64) -> Result<()> {
         let (mut next, end) = (Some(offset), end_of(offset, len)?);
+        self.before_punching(ino, offset..end).await?;
         while let Some(from) = next {
             next = self.punch_step(ino, from..end, false, false).await?;
         }
@@ -356,6 +359,7 @@ impl Node {
 
     /// The same, for pages that the kernel is about to clear in the file's twin. A recall may be waiting for that.
     pub async fn punch_beneath_twin(&self, ino: Ino, bytes: Range<u64>) -> Result<()> {
+        self.before_punching(ino, bytes.clone()).await?;
         let mut next = Some(bytes.start);
         while let Some(from) = next {
             let punching = self.change_file_for(Some(ino), ino, Effect::Deletes, |txn, file| {

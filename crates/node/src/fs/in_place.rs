@@ -6,10 +6,9 @@
 
 use std::ops::Range;
 
-use shoal_format::inode::Inode;
+use shoal_format::Ino;
 use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Key};
 
 use super::File;
 use crate::locks::{BusyPages, PageUse, Side, Spared};
@@ -68,6 +67,7 @@ impl Node {
                 txn.passes_queue = true;
                 txn.join_turn(ino);
                 let size = File::load(txn, ino, Intent::Write)?.size;
+                txn.look_for_missed_writes(ino);
                 txn.wait_for_onlookers(ino)?;
                 if let Change::Write(len) = change {
                     txn.reserve_sectors(len.div_ceil(SECTOR) + 1)?;
@@ -95,8 +95,10 @@ impl InPlace {
 
     /// Whether the file still has the size that it began with.
     pub fn is_at_old_end(&self) -> bool {
-        let inode = self.node.core.with(|state| state.items.get(&Key::inode(self.ino)).ok().flatten());
-        inode.and_then(|inode| Inode::decode(&inode).ok()).is_some_and(|inode| inode.size == self.size)
+        self.node
+            .core
+            .with(|state| state.items.cached_inode(self.ino))
+            .is_some_and(|inode| inode.size == self.size)
     }
 
     /// These bytes are about to be put into the twin. The file may then get them, unless a fault has come in between.

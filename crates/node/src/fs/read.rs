@@ -237,6 +237,7 @@ impl Node {
         let (mut is_refused, mut naps, mut tries) = (false, 0, 0);
         loop {
             let (mut due, mut turns, mut is_in_inode) = (None, Vec::new(), false);
+            let mut lacks_watch_key = false;
             let mut pages = side.map(|side| core.use_pages(ino, PageUse::Reading(side, read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
                 txn.fills_pages = reader != Reader::Program;
@@ -250,8 +251,15 @@ impl Node {
                         return Err(Error::Left.into());
                     }
                     txn.lock(range::body(ino), Intent::Write)?;
+                    lacks_watch_key = !txn.begin_watching(ino);
+                    if lacks_watch_key {
+                        return Ok(None);
+                    }
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
+                if txn.fills_pages {
+                    txn.look_for_missed_writes(ino);
+                }
                 if matches!(reader, Reader::Twin { page, .. } if plan.bytes.end.next_multiple_of(page) < read.end) {
                     return Err(Error::PastEnd.into());
                 }
@@ -299,6 +307,10 @@ impl Node {
                 }
                 (Err(error), _) => return Err(error),
                 (Ok(Some(plan)), _) => plan,
+                (Ok(None), _) if lacks_watch_key => {
+                    Box::pin(core.take_watch_key(ino)).await?;
+                    continue;
+                }
                 (Ok(None), _) => {
                     // Revocations go round these pages meanwhile, since their own file's may be the one awaited.
                     let admits = |state: &mut State| {

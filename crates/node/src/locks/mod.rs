@@ -20,6 +20,7 @@ mod sizes;
 mod stamps;
 mod tails;
 mod untold;
+mod watchers;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,7 @@ pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revoc
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
 pub use self::untold::{Onlookers, Untold};
+pub use self::watchers::Watchers;
 use self::wishes::Wishes;
 use crate::state::State;
 
@@ -389,6 +391,7 @@ impl State {
         self.prune_unused(now);
         self.revoke_old_acls(now);
         self.forget_old_loans(now);
+        self.forget_ended_watches();
         self.end_if_pages_are_stuck();
         // Whatever holds up a recall has it looked at when it ends. This is only in case one doesn't.
         self.answer_recalls();

@@ -54,6 +54,7 @@ impl State {
             Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
             Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
+            Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
             Notice::Snapshots { newest } => {

@@ -132,6 +132,7 @@ impl State {
             in_use.extend(ends(self.promises.outdated_within(keys)));
         } else {
             in_use.extend(ends(self.promises.within(keys)).chain(ends(self.open_keys(keys))));
+            in_use.extend(ends(self.watch_keys(keys)));
         }
         in_use
     }

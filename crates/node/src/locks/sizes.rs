@@ -16,7 +16,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use shoal_env::{Instant, Lane};
-use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange};
@@ -103,6 +102,7 @@ impl State {
     pub fn note_lapse(&mut self) {
         self.sizes.lapses += 1;
         self.programs.note_gap();
+        self.watchers.note_lapse();
         self.reopen_soon();
     }
 
@@ -110,17 +110,13 @@ impl State {
     pub fn let_sizes_go(&mut self, keys: &KeyRange, keep_shared: bool) {
         self.growth.let_go(keys);
         self.own_kernel.let_go(keys);
+        self.let_watches_go(keys, keep_shared);
         if !keep_shared {
             self.programs.let_go(keys);
             self.sizes.doubt(self.promises.handed.within(keys));
             let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
             for ino in open.filter(|ino| range::overlap(keys, &range::body(*ino))) {
-                let inode = self
-                    .items
-                    .get(&Key::inode(ino))
-                    .ok()
-                    .flatten()
-                    .and_then(|inode| Inode::decode(&inode).ok());
+                let inode = self.items.cached_inode(ino);
                 self.sizes.shared.insert(ino);
                 self.tails.may_keep(ino, inode.map_or(u64::MAX, |inode| inode.size));
             }

@@ -1,10 +1,12 @@
 //! What an operation can lack.
 
+use std::ops::Range;
+
 use shoal_env::Instant;
-use shoal_format::KeyRange;
 use shoal_format::lock::Intent;
 use shoal_format::status::FileSector;
 use shoal_format::wire::News;
+use shoal_format::{Ino, KeyRange};
 use shoal_tree::Reach;
 
 use crate::Error;
@@ -31,6 +33,8 @@ pub enum Miss {
     Room,
     Pace(Instant),
     Untold(Untold),
+    /// Other nodes may have bytes to merge among these.
+    Watchers(Ino, Range<u64>),
 }
 
 pub type Step<T> = std::result::Result<T, Stop>;
@@ -49,7 +53,7 @@ impl Miss {
     pub(super) fn cause(&self, state: &State) -> Cause {
         match self {
             Miss::Lease => Cause::Lease,
-            Miss::Locks(_) | Miss::Untold(_) => Cause::Lock,
+            Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) => Cause::Lock,
             Miss::Items(..) | Miss::Sector(_) => Cause::Read,
             Miss::Space(_) | Miss::Inodes => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,

@@ -114,6 +114,11 @@ impl Txn<'_> {
         if !is_spared && self.state.must_wait(untold) { Miss::Untold(untold).stop() } else { Ok(()) }
     }
 
+    /// Bytes that land after they have answered belong to a read that ran beside this operation, so either may win.
+    pub fn ask_watchers_once(&self, ino: Ino, bytes: Range<u64>) -> Step<()> {
+        if self.op.has_asked_watchers { Ok(()) } else { Miss::Watchers(ino, bytes).stop() }
+    }
+
     /// Whether an earlier run of this operation stopped to wait for a lock.
     pub fn has_waited_for_lock(&self) -> bool {
         self.op.has_waited_for_lock()

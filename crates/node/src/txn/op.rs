@@ -8,6 +8,7 @@
 //! pages, whose write-backs need space (`locks/promises/pages.rs`).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -48,6 +49,7 @@ pub struct Op<'a> {
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
     fills: u32,
+    pub has_asked_watchers: bool,
     /// When it was first refused space.
     refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
@@ -86,6 +88,7 @@ enum Wait {
     Room,
     Until(Instant),
     Told(Untold),
+    Watchers(Ino, Range<u64>, OpId),
 }
 
 impl Core {
@@ -186,6 +189,7 @@ impl<'a> Op<'a> {
             damaged: None,
             looked_at: None,
             fills: 0,
+            has_asked_watchers: false,
             refused_at: None,
             pins_below: None,
             untold: None,
@@ -259,6 +263,11 @@ impl<'a> Op<'a> {
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
             Miss::Pace(until) => Wait::Until(until),
+            Miss::Watchers(ino, bytes) => {
+                self.has_asked_watchers = true;
+                state.watchers.begin_asking(ino, id);
+                Wait::Watchers(ino, bytes, id)
+            }
             Miss::Untold(untold) => {
                 state.begin_waiting(*self.untold.insert(untold));
                 Wait::Told(untold)
@@ -348,6 +357,7 @@ impl<'a> Op<'a> {
                 core.wait(|state| (state.life.is_none() || may_go(state)).then_some(())).await
             }
             Wait::Told(untold) => core.wait(|state| (!state.must_wait(untold)).then_some(())).await,
+            Wait::Watchers(ino, bytes, id) => core.ask_watchers(ino, bytes, id).await,
             Wait::Until(time) => {
                 let is_over = |state: &State| state.news.pressure == 0 || state.skips_backlog(self.pages_of);
                 let spared = core.wait(|state| is_over(state).then_some(()));

@@ -269,8 +269,8 @@ impl Locks {
     }
 
     /// Those that may have `ino` open.
-    pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
-        self.state.lock().table.openers(ino)
+    pub fn holders_of(&self, key: &shoal_format::Key) -> BTreeSet<Holder> {
+        self.state.lock().table.holders_of(key)
     }
 
     pub fn report(&self) -> Report {

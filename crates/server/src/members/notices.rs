@@ -14,7 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_env::{Lane, Signal};
 use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode};
-use shoal_format::{Incarnation, Ino};
+use shoal_format::{Incarnation, Ino, Key};
 use tokio::sync::oneshot;
 
 use super::Members;
@@ -128,6 +128,7 @@ impl Posted {
         }
         let openers = match &roster.lock_map {
             _ if notice.is_for_all() => Openers::All,
+            Some(_) if matches!(notice, Notice::Overwriting(_)) => Openers::All,
             Some(map) => Openers::Asked(members.lock_servers.ask_for_openers(map.place_of(ino), ino)),
             None => Openers::Here,
         };
@@ -145,7 +146,8 @@ impl Posted {
     }
 
     fn tell(&mut self, roster: &Roster) {
-        let (openers, now) = (self.members.locks.openers(self.ticket.ino), self.members.env.now());
+        let key = if matches!(self.notice, Notice::Overwriting(_)) { Key::watch } else { Key::open };
+        let (openers, now) = (self.members.locks.holders_of(&key(self.ticket.ino)), self.members.env.now());
         let is_opener = |who: &Incarnation, seat: &Seat| match &self.openers {
             Openers::Here => seat.undeclared || seat.holder.is_some_and(|holder| openers.contains(&holder)),
             Openers::Asked(_) => false,
@@ -198,7 +200,8 @@ impl Posted {
             let all_noted = self.answers.arrived.until(|| {
                 let noted = self.answers.noted.lock();
                 while self.awaited.pop_if(|who| noted.contains_key(who)).is_some() {}
-                let is_unknown = !self.lapsed.is_empty() && !matches!(self.notice, Notice::Wanted(_));
+                let is_unknown = !self.lapsed.is_empty()
+                    && !matches!(self.notice, Notice::Wanted(_) | Notice::Overwriting(_));
                 let is_heeded = || is_unknown || noted.values().any(|is_heeded| *is_heeded);
                 self.awaited.is_empty().then(is_heeded)
             });

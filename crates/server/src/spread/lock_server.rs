@@ -106,7 +106,10 @@ impl LockServer {
     /// Those that may have `ino` open.
     pub(super) fn openers(&self, ino: Ino) -> Vec<Incarnation> {
         let seats = self.seats.lock();
-        seats.nodes_of(&self.locks.openers(ino)).chain(seats.undeclared.iter().copied()).collect()
+        seats
+            .nodes_of(&self.locks.holders_of(&shoal_format::Key::open(ino)))
+            .chain(seats.undeclared.iter().copied())
+            .collect()
     }
 
     /// Does what only needs time to pass, and gives the report for the leader.

@@ -4,7 +4,9 @@ use std::pin::pin;
 use std::sync::Mutex;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, ready};
+use shoal_env::Mark;
 use shoal_node::{Cached, OuterCache, Reader, Revocation};
 use shoal_server::Work;
 use shoal_sim::model::Op;
@@ -15,7 +17,10 @@ const FAULT: Reader = Reader::Twin { page: 4096, may_store: true };
 
 /// Keeps pages until the scenario lets them go.
 #[derive(Clone, Default)]
-struct Kernel(Arc<Mutex<Vec<Revocation>>>);
+struct Kernel(Arc<Mutex<Vec<Revocation>>>, Arc<Mutex<Option<Merges>>>);
+
+/// Those that a kernel which watches pages has been asked for. Each lasts until it is dropped.
+type Merges = Vec<oneshot::Sender<()>>;
 
 impl OuterCache for Kernel {
     fn revoke(&self, revocation: Revocation) {
@@ -28,6 +33,16 @@ impl OuterCache for Kernel {
 
     fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, bool> {
         ready(true).boxed()
+    }
+
+    fn may_get_late_bytes(&self, _: Ino) -> bool {
+        self.1.lock().unwrap().is_some()
+    }
+
+    fn merge_late_bytes(&self, _: Ino, _: std::ops::Range<u64>) -> BoxFuture<'static, ()> {
+        let (merge, merged) = oneshot::channel();
+        self.1.lock().unwrap().as_mut().unwrap().push(merge);
+        merged.map(drop).boxed()
     }
 }
 
@@ -92,6 +107,30 @@ fn a_node_whose_kernel_keeps_its_pages_keeps_their_lock_and_its_mount() {
         kernel.drop_pages();
         cluster.promptly("the write", writing).await.unwrap();
         assert_eq!(mapper.node.failed().now_or_never(), None);
+    });
+}
+
+#[test]
+fn every_write_waits_for_a_node_that_watches_dropped_pages_until_that_ends() {
+    play(0..5, small(), async |cluster, [mapper, writer]| {
+        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        *kernel.1.lock().unwrap() = Some(Merges::new());
+        let mut reading = pin!(writer.node.read(ino, 0, 6));
+        assert!(clock.timeout(SECOND, &mut reading).await.is_err());
+        kernel.drop_pages();
+        reading.await.unwrap();
+        for idle in [SECOND, 3 * mapper.node.settings().lock_idle_time] {
+            clock.sleep(idle).await;
+            let mut writing = pin!(writer.write(ino, 0, "new".into()));
+            assert!(clock.timeout(5 * SECOND, &mut writing).await.is_err());
+            *kernel.1.lock().unwrap() = Some(Merges::new());
+            cluster.promptly("the write", writing).await.unwrap();
+        }
+        *kernel.1.lock().unwrap() = None;
+        for _ in 0..9 {
+            writer.write(ino, 0, "new".into()).await.unwrap();
+        }
+        assert_eq!(cluster.world.count(Mark::WatchersAsked), 3);
     });
 }
 

@@ -23,12 +23,12 @@ from pages import paused
 
 A, B = M[:2]
 READ = b"x" * 512
-METRICS = next(f"http://{process['metrics']}/metrics" for process in processes() if process["name"] == "node-0")
+METRICS = {process["name"]: f"http://{process.get('metrics')}/metrics" for process in processes()}
 
 
-def events(name):
-    """Node 0's count of a mark."""
-    with urllib.request.urlopen(METRICS) as page:
+def events(name, node=0):
+    """A node's count of a mark."""
+    with urllib.request.urlopen(METRICS[f"node-{node}"]) as page:
         found = re.search(rb'shoal_events_total{.*event="%s".*} (\d+)' % name.encode(), page.read())
     return int(found[1]) if found else 0
 
@@ -226,6 +226,56 @@ def a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync(
         read(f"{B}/{name}"), name == "sync" and store(view, 3000, b"a")
         source.finish(), os.fsync(file)
         same((name, read(f"{B}/{name}")[:512]), (name, b"o" + READ[1:]))
+
+
+def reads_into_dropped_zeros(count):
+    """Gives a descriptor on each node, and for each page a read that has it pinned on node 0. Node 1 has the lock."""
+    os.write(file := rw(f"{A}/file"), bytes(count * PAGE))
+    view, sources = memoryview(mapped(file, count * PAGE)), [HeldReads() for _ in range(count)]
+    for page, source in enumerate(sources):
+        source.begin(view[page * PAGE :])
+    os.pwrite(theirs := rw(f"{B}/file"), b"b", 3000)
+    return file, theirs, sources
+
+
+def late_bytes_undo_no_call_of_another_nodes_that_puts_the_old_ones_back():
+    calls = {
+        "write": lambda at: os.pwrite(theirs, bytes(12), at),
+        "two writes": lambda at: (os.pwrite(theirs, b"w" * 12, at), os.pwrite(theirs, bytes(12), at)),
+        "copy": lambda at: os.copy_file_range(theirs, theirs, 12, 2000, at),
+        "punch": lambda at: fallocate(theirs, PUNCH_HOLE | KEEP_SIZE, at, 12),
+        "write in place": lambda at: (load(mapped(theirs, len(calls) * PAGE), at), os.pwrite(theirs, bytes(12), at)),
+        "truncation": lambda at: (os.ftruncate(theirs, at), os.ftruncate(theirs, at + 12)),
+    }
+    file, theirs, sources = reads_into_dropped_zeros(len(calls))
+    with ThreadPoolExecutor(1) as pool:
+        for page, (name, call) in enumerate(calls.items()):
+            store(view := mapped(theirs, PAGE), 3000, b"b"), unmap(view)
+            with paused(pid_of("node-0")):
+                asked, _ = events("watchers_asked", 1), sources[page].finish()
+                calling = pool.submit(call, page * PAGE + 500)
+                eventually(lambda call=calling, asked=asked: call.done() or events("watchers_asked", 1) > asked)
+            calling.result(), os.fsync(file)
+            same((name, os.pread(theirs, 512, page * PAGE)), (name, READ[:500] + bytes(12)))
+
+
+def a_write_that_could_not_wait_for_late_bytes_stays_and_their_sync_fails():
+    file, theirs, sources = reads_into_dropped_zeros(2)
+    with paused(pid_of("node-0")):
+        sources[0].finish(), os.pwrite(theirs, bytes(12), 500)
+    with fails("EIO"):
+        os.fsync(file)
+    same(os.pread(theirs, 12, 500), bytes(12))
+    # A read that lands once the node has looked again is safe.
+    time.sleep(2), sources[1].finish(), os.fsync(file)
+    same(os.pread(theirs, 512, PAGE), READ)
+
+
+def writers_of_a_file_that_nobody_maps_ask_nobody():
+    files = [rw(f"{mount}/file") for mount in (A, B)]
+    for turn in range(200):
+        os.pwrite(files[turn % 2], b"w", 0), turn % 3 and os.pread(files[turn // 2 % 2], 1, 0)
+    same([events("watchers_asked", node) for node in (0, 1)], [0, 0])
 
 
 def local_source(size):

@@ -10,12 +10,13 @@
 //!   of our own, or near a time without a lease (`lapses`).
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
-//!   Those of a read from this mount are merged before anybody can look (`own_reads`).
+//!   Those of a read from this mount are merged before anybody can look (`own_reads`), and all before another node overwrites them (`overwrites`).
 //! - No watch ends unless its pages are seen to be freed (`frees`), or else the next sync fails.
 
 mod frees;
 mod lapses;
 mod line;
+mod overwrites;
 mod own_reads;
 mod references;
 mod stores;
@@ -281,8 +282,10 @@ impl Pins {
     async fn tend(self: Arc<Self>, ino: Ino) {
         let env = self.node.env().clone();
         loop {
+            let _ = self.node.go_on_watching(ino).await;
             let began = self.now();
             self.settle(ino, 0..u64::MAX).await;
+            self.with(ino, |it| it.settled = began);
             let spent = self.now() - began;
             self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {

@@ -70,6 +70,7 @@ impl Pins {
     pub async fn settle_by_storing(self: &Arc<Self>, ino: Ino, twin: Arc<Stowed>) -> Result<()> {
         let late = self.find_late(ino, 0..u64::MAX).await;
         if !late.is_empty() {
+            self.discard_if_overwritten(ino, &late);
             self.store(twin, &late, true).await?;
             late.iter().for_each(|late| _ = late.note_merged());
         }

@@ -52,6 +52,8 @@ pub struct Suspects {
     /// For each thread whose last read from the twin was of a watched page, that page.
     pub last_reread: BTreeMap<u32, Page>,
     pub tested: Instant,
+    /// No byte that landed before then is still to be merged.
+    pub settled: Instant,
     /// Is held exclusively through each test.
     pub turn: Arc<RwLock<()>>,
     /// How many of our own invalidations are under way. No test begins meanwhile.
@@ -73,6 +75,7 @@ impl Suspects {
             reread,
             last_reread,
             tested: now,
+            settled: now,
             turn,
             drops,
             has_survivors,
@@ -82,6 +85,10 @@ impl Suspects {
 
     pub fn count(&self) -> usize {
         self.pages.len()
+    }
+
+    pub fn has_pages(&self) -> bool {
+        !(self.pages.is_empty() && self.reread.is_empty() && self.watches.is_empty())
     }
 
     pub fn is_idle(&self) -> bool {

@@ -112,6 +112,12 @@ impl Late {
         late.chunk_by(|a, b| a + 1 == *b).map(stretch).collect()
     }
 
+    /// Whether any of these bytes of the file is one that has landed.
+    pub(super) fn is_among(&self, bytes: &Range<u64>) -> bool {
+        let pairs = self.base.iter().zip(self.bytes.iter());
+        (self.offset..).zip(pairs).any(|(at, (old, new))| old != new && bytes.contains(&at))
+    }
+
     /// Puts them in a copy of the page, which is short at the file's end. False if there are none.
     pub fn merge_into(&self, page: &mut [u8]) -> bool {
         let stretches = self.stretches(page);

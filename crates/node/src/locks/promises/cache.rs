@@ -68,6 +68,16 @@ pub trait OuterCache: Send {
         Box::pin(async {})
     }
 
+    /// Whether it has written back pages of this file that a direct read may still fill.
+    fn may_get_late_bytes(&self, _: Ino) -> bool {
+        false
+    }
+
+    /// Resolves once nothing that has landed among these bytes is still to be merged into the file.
+    fn merge_late_bytes(&self, _: Ino, _: Range<u64>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// The node is about to leave, and will then answer none of its looks. Resolves once it needs no more.
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         Box::pin(async {})

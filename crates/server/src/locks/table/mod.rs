@@ -142,9 +142,8 @@ impl Table {
         self.holds.steps() + self.queue.steps() + self.chores.done
     }
 
-    /// Those that may have `ino` open.
-    pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
-        self.holds.all_holders(&Key::open(ino).only())
+    pub fn holders_of(&self, key: &Key) -> BTreeSet<Holder> {
+        self.holds.all_holders(&key.only())
     }
 
     /// Whether it is certain that no node has an uncommitted change in `keys`.
