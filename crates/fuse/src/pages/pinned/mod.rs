@@ -95,12 +95,14 @@ pub struct Pins {
     frees: Frees,
     lapses: Lapses,
     own_reads: OwnReads,
+    /// Several merges can find the same bytes, whose loss must fail only one sync.
+    discarding: Mutex<()>,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
         let (threads, spare_testers) = (Semaphore::new(MOST_THREADS), Semaphore::new(MOST_TESTERS));
-        let (files, news, testing, frees, lapses, own_reads) = Default::default();
+        let (files, news, testing, frees, lapses, own_reads, discarding) = Default::default();
         let pins = Arc::new(Self {
             node,
             threads,
@@ -112,6 +114,7 @@ impl Pins {
             frees,
             lapses,
             own_reads,
+            discarding,
         });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {

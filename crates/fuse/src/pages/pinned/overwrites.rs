@@ -44,7 +44,10 @@ impl Pins {
     }
 
     fn discard(&self, ino: Ino, late: &[Late], why: &str) {
-        self.lose(ino, why);
+        let _alone = self.discarding.lock();
+        if late.iter().any(Late::is_pending) {
+            self.lose(ino, why);
+        }
         late.iter().for_each(|late| _ = late.note_merged());
     }
 }

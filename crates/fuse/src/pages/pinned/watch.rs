@@ -103,7 +103,7 @@ impl Late {
     ///
     /// A byte that has changed in the file is left alone, since that store may have come after the read.
     fn stretches(&self, now: &[u8]) -> Vec<(u64, &[u8])> {
-        if self.is_overtaken(&self.watch.bases.lock()) {
+        if !self.is_pending() {
             return Vec::new();
         }
         let is_late = |at: &usize| self.base[*at] != self.bytes[*at] && self.base[*at] == now[*at];
@@ -134,6 +134,10 @@ impl Late {
             Exchange { offset, old: old.to_vec(), new: bytes.to_vec() }
         };
         self.stretches(&self.base).into_iter().map(exchanges).collect()
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        !self.is_overtaken(&self.watch.bases.lock())
     }
 
     fn is_overtaken(&self, bases: &BTreeMap<Page, Base>) -> bool {
