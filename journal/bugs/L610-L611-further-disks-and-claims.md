@@ -48,5 +48,30 @@ For L611, an image's progress now carries its branch, and its marks list the las
 | Lift each image's count by the clock at a claim | It hides an old image from every later comparison, and depends on the clock |
 | A further disk's store refuses `copy` for the path or the inode that it last served | That is guessing from paths again, which witnesses replaced. A snapshot of the machine has both, and is the very case that needs the claim |
 
-So one case is left, on the bundled store: the operator names a stopped original's own disk as a copy, and it was formatted with the first disk or is named by an alias. It is listed as L610.
 The trials are `ceph-claim-of-disks-that-differ` and `copy-claims-its-originals-added-disk`.
+
+## The rest of L610, on the bundled store
+
+That left the operator who names a stopped original's own disk as a copy, if it was formatted with the first disk or is named by an alias. The original's *first* disk could be taken in the same way, beside a copy's second.
+
+The second rejection above was a wrong guess. Witnesses replaced guesses about whether to *serve* a disk, where either mistake is costly. Here one mistake costs a flag, so the claim can demand proof, and refuse wherever it has none.
+
+Whenever a leader takes a disk, its store records in the disk's own state when the first chunk's file was created. A copy of the files has that record and a later birth. Every disk is asked before any is changed, and checks again as it takes the claim.
+
+| The disk | `claim copy` |
+|---|---|
+| Was last led in another file | Taken |
+| Was last led in this file: the original, or a snapshot of its file system or machine (L36) | Refused, unless its own store was started with `--copy NAME` |
+| Is a block device, or has no birth time | The same |
+| Was last led by an earlier release, so it has no record | The same, unless its bytes are older than its file, as after `cp -a` |
+| Took a claim that was then interrupted | Taken |
+| Is a further disk of an earlier copy with the same name | Refused, though its store has that flag |
+
+| Considered, by reasoning only | Why not |
+|---|---|
+| A note in the state directory of a further disk's store | A copy may share that directory, so the note needs the file's identity anyway. And an original whose store lost the directory would pass for a copy |
+| The path, or the device and inode numbers | They change under an original, by a rename or a reboot, and that mistake loses data |
+| Demand `--copy` of every store | Simpler and as safe, but each honest drill pays for it |
+
+**What it costs.** A copy on a block device or a snapshot needs the flag on its stores. A disk that was moved by copying its files, and hasn't been led since, *is* a copy, and is taken as one.
+The trial is `copy-claims-its-originals-own-disks`.

@@ -65,6 +65,7 @@ impl Store {
             let listener = listen(&env, &self.listen).await?;
             let store = shoal_store::Store::with_roster(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
+            config.copy.iter().for_each(|name| store.declare_copy(name));
             let witness = state_dir::witness(
                 &env,
                 Role::Store,

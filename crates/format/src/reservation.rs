@@ -171,6 +171,8 @@ pub enum Control {
     Enlist(Option<VolumeId>, Option<Fork>),
     /// With the round in which it is allowed, or none for a further disk. The answer says whether it was taken.
     Claim(Option<u64>, Claim),
+    /// Asks whether the disk would take a claim of the copy with this name. It changes nothing.
+    MayBecomeCopy(String),
 }
 
 /// The reply to a [`Control`], and to a flush.

@@ -22,6 +22,7 @@ use shoal_format::witness::Phase;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::attendance::Attendance;
+use crate::home::{Home, may_become_copy};
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::{Refusal, Shared};
@@ -167,6 +168,15 @@ impl Gate {
         opened
     }
 
+    pub fn home(&self) -> Home {
+        Home::At(self.shared.medium.birth().map(|birth| birth.time))
+    }
+
+    pub fn may_become_copy(&self, name: &str) -> bool {
+        let declared = self.shared.declared_copy.get().map(String::as_str);
+        may_become_copy(&self.inner.lock().state, self.shared.medium.birth(), declared, name)
+    }
+
     pub fn flushed(&self, flushes: u64) {
         self.inner.lock().state.past.now.flushes = flushes;
     }
@@ -190,6 +200,7 @@ impl Gate {
             Control::Wrote(written) => return self.hear(&session, written).await,
             Control::Attend(report) => return self.attend(&session, report).await,
             Control::Claim(round, claim) => return self.claim(round, claim).await,
+            Control::MayBecomeCopy(name) => return Ok(self.answer(self.may_become_copy(&name))),
             other => other,
         };
         let must_save = !matches!(control, Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead);
@@ -203,7 +214,7 @@ impl Gate {
             let state = &mut inner.state;
             match control {
                 Control::Lead | Control::LeadAfter(..) => {}
-                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) => {
+                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) | Control::MayBecomeCopy(_) => {
                     unreachable!("it was answered")
                 }
                 Control::HasReached(progress) => {
@@ -225,6 +236,7 @@ impl Gate {
                         drop(inner);
                         return Ok(self.answer(false));
                     }
+                    inner.state.home = self.home();
                     victims = inner.shut_out();
                 }
                 _ if !matches!(session.access(), Access::Leader(_)) => {
@@ -245,7 +257,11 @@ impl Gate {
                 Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::Resign => state.lead.address = None,
-                Control::Admit(nodes) => state.admit(&nodes),
+                Control::Admit(nodes) => {
+                    state.admit(&nodes);
+                    // A disk that has just been added had no file yet when its lead was taken.
+                    state.home = self.home();
+                }
                 Control::Fence(nodes) => {
                     state.fence(&nodes);
                     victims = inner.shut_out();

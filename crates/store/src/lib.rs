@@ -14,6 +14,7 @@ mod dialect;
 mod earlier_release;
 mod gate;
 mod handshake;
+mod home;
 mod medium;
 mod offline;
 mod opening;
@@ -34,6 +35,7 @@ use crate::connection::Connection;
 use crate::data::Data;
 use crate::earlier_release::EarlierRelease;
 use crate::gate::Gate;
+pub use crate::home::Birth;
 pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
 use crate::state::State;
@@ -53,6 +55,8 @@ pub struct Store {
 struct Shared {
     env: Env,
     medium: Arc<dyn Medium>,
+    /// The process's `--copy`.
+    declared_copy: OnceLock<String>,
     failure: OnceLock<io::Error>,
     failed: Signal,
     traffic: Mutex<Traffic>,
@@ -112,6 +116,7 @@ impl Store {
             earlier_release: EarlierRelease::new(&*medium),
             env: env.clone(),
             medium,
+            declared_copy: OnceLock::new(),
             failure: OnceLock::new(),
             failed: Signal::default(),
             traffic: Mutex::default(),
@@ -143,6 +148,11 @@ impl Store {
             inner.state.roster = Some(Roster::empty(label.volume, 0));
         }
         Ok(())
+    }
+
+    /// The operator's word that the disk is meant for the copy with this name, though nothing may tell it from its original.
+    pub fn declare_copy(&self, name: &str) {
+        self.shared.declared_copy.get_or_init(|| name.into());
     }
 
     async fn failure(&self) -> io::Error {

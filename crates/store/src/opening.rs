@@ -12,6 +12,7 @@ use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Report, RollCall, Ros
 
 use crate::Refusal;
 use crate::gate::{Gate, Inner, Session};
+use crate::state::State;
 
 /// How long the answer to a report waits for news. So this is how often a witness reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -121,6 +122,9 @@ impl Gate {
         let (gate, (tell, told)) = (self.clone(), futures::channel::oneshot::channel());
         let claiming = async move {
             let _alone = gate.stepping.lock().await;
+            if matches!(&claim.kind, ClaimKind::Copy(copy) if !gate.may_become_copy(&copy.name)) {
+                return Ok(false);
+            }
             match (gate.roll_call(), round) {
                 (Some(call), Some(round)) if call.round == round => {
                     let Ok(mut signing) = call.allow(&claim) else { return Ok(false) };
@@ -153,7 +157,12 @@ impl Gate {
             inner.hang_up();
             inner.attendance.enter(Phase::Open, env.now());
         };
-        self.save_first(move |state| state.overrule(&kind, disk), then).await
+        let home = self.home();
+        let change = move |state: &mut State| {
+            state.home = home;
+            state.overrule(&kind, disk);
+        };
+        self.save_first(change, then).await
     }
 
     /// For a disk that is about to be labelled. The caller saves.

@@ -15,6 +15,7 @@ use shoal_format::{Incarnation, Term, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Medium;
+use crate::home::Home;
 
 /// The boots that are remembered.
 const HISTORY: usize = 256;
@@ -43,6 +44,7 @@ pub struct State {
     /// Only a volume's first disk has one.
     pub roster: Option<Roster>,
     pub copy: Option<Fork>,
+    pub home: Home,
     /// How far the disk had come when this process found it.
     #[serde(skip)]
     found: Progress,
@@ -97,6 +99,9 @@ impl State {
         (self.written, self.takeovers) = Default::default();
         let last_node = Incarnation(self.admitted.last().map_or(0, |last| *last.end()));
         self.copy = kind.copy(None).map(|copy| Fork { last_node, ..copy.clone() });
+        if self.copy.is_some() {
+            self.home = Home::Nowhere;
+        }
     }
 
     pub fn enrol(&mut self, id: WitnessId, member: Member) {
@@ -122,7 +127,7 @@ impl State {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
             // An earlier release's ends sooner. Fields are only ever added, so it can read ours too.
-            Some(codec::decode_front(&[rest, &[0; 4]].concat(), "store state").ok()?.0)
+            Some(codec::decode_front(&[rest, &[0; 5]].concat(), "store state").ok()?.0)
         })
     }
 

@@ -232,7 +232,11 @@ impl Disk for NbdDisk {
     }
 
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
-        if label.index == 0 { self.until_allowed(claim).await.map(drop) } else { Ok(()) }
+        if label.index == 0 {
+            self.until_allowed(claim).await.map(drop)
+        } else {
+            self.refuse_original(claim).await
+        }
     }
 
     async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_format::reservation::Control;
-use shoal_format::witness::{Claim, Phase, Role, RollCall, Stance};
+use shoal_format::witness::{Claim, ClaimKind, Phase, Role, RollCall, Stance};
 
 use super::NbdDisk;
 use crate::{Disk, Error, Result};
@@ -49,14 +49,28 @@ impl NbdDisk {
         .await
     }
 
+    /// Fails if the claim is of a copy, and the store has no proof that its disk is one.
+    pub(super) async fn refuse_original(&self, claim: &Claim) -> Result<()> {
+        let ClaimKind::Copy(copy) = &claim.kind else { return Ok(()) };
+        if self.ask(Control::MayBecomeCopy(copy.name.clone())).await?.yes {
+            return Ok(());
+        }
+        Err(Error::Volume(format!(
+            "the disk at {} is no copy, as far as its store can tell; nothing was changed. Name its copy. \
+             If it is a snapshot or a copied device, start its store with --copy {}",
+            self.store.name, copy.name
+        )))
+    }
+
     /// Gives the round in which `claim` is allowed, and the timeline that it would begin.
     pub(super) async fn until_allowed(&self, claim: &Claim) -> Result<(u64, u64)> {
-        self.watch(GATHERING_TIME, |call| match call.allow(claim) {
+        let allowing = self.watch(GATHERING_TIME, |call| match call.allow(claim) {
             Ok(signing) => Ok(Ok((call.round, signing.roster.timeline))),
             Err(why) if call.phase == Phase::Open => Ok(Err(why)),
             Err(why) => Err(why),
-        })
-        .await
+        });
+        let allowed = allowing.await?;
+        self.refuse_original(claim).await.map(|()| allowed)
     }
 
     pub(super) async fn claim_first(&self, claim: &Claim) -> Result<()> {
