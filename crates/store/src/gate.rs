@@ -169,7 +169,7 @@ impl Gate {
     }
 
     pub fn home(&self) -> Home {
-        Home::At(self.shared.medium.birth().map(|birth| birth.time))
+        self.shared.medium.birth().map_or(Home::Unrecorded, |birth| Home::At(birth.time))
     }
 
     pub fn may_become_copy(&self, name: &str) -> bool {

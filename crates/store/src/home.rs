@@ -22,20 +22,20 @@ pub struct Birth {
 /// Where a disk was last used.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub enum Home {
-    /// Only an earlier release has served it.
+    /// Only an earlier release has led it, or its medium had no birth then.
     #[default]
     Unrecorded,
     /// It has been claimed as a copy, and not led since. That claim may have been interrupted.
     Nowhere,
     /// On a medium with this [`Birth::time`].
-    At(Option<Duration>),
+    At(Duration),
 }
 
 /// Whether the disk may become the copy `name`. `declared` is its store's `--copy`.
 pub fn may_become_copy(state: &State, birth: Option<Birth>, declared: Option<&str>, name: &str) -> bool {
     let is_unused_here = match state.home {
         Home::Nowhere => true,
-        Home::At(then) => then.zip(birth).is_some_and(|(then, now)| then != now.time),
+        Home::At(then) => birth.is_some_and(|birth| birth.time != then),
         Home::Unrecorded => birth.is_some_and(|birth| birth.has_older_bytes),
     };
     // Then the flag says only what the disk is already: part of an earlier copy, whose first disk would be left without it.
