@@ -2,6 +2,8 @@
 
 **The problem.** By mount, a new file with three tags took 16 requests, 6 of them `GETATTR`s that only checked permissions. Each change also read its caller's status in `/proc`.
 
+Loans of committed inodes were [later withdrawn](../bugs/W630-timeouts-that-stand-still.md).
+
 ## Credentials
 
 An `Actor` now reads them on first use, and each check first tries what needs none: the owner's own bits, or a kernel that surely checked the present permissions. A prototype failed the transaction and ran it again with credentials. Reading them in place needs no second path at each call, at the price of a rare read of `/proc` under the node's mutex.

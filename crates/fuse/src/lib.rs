@@ -18,7 +18,6 @@ mod clearers;
 mod control;
 mod convert;
 mod credentials;
-mod deadline;
 mod droppers;
 mod endless;
 mod entrance;

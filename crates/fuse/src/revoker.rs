@@ -360,7 +360,6 @@ impl OuterCache for Revoker {
 /// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.
 pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Result<()> {
     const NOTIFY_INVAL_INODE: u32 = 2;
-    // This is called from a signal's handler too, and so mustn't allocate.
     let mut notice = [0; 40];
     let mut rest = &mut notice[..];
     [40, NOTIFY_INVAL_INODE].into_iter().for_each(|half| rest.put_u32_ne(half));

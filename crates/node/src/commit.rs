@@ -125,7 +125,7 @@ impl State {
 
     fn freeze(&mut self) -> Frozen {
         self.end_file_leases();
-        self.end_untaken_loans();
+        self.end_loans();
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;

@@ -5,7 +5,8 @@
 //! 1. **Only a thread of our own gets a timeout.** The kernel starts one when its caller runs, and we know when ours has.
 //! 2. **Nobody changes the name until it has run out.** Its lock is pinned, and our own kernel's changes wait.
 //! 3. **If it may have outlasted the lease, no attributes are given until it has run out.** The kernel needs the parent's
-//!    before it uses a name, and keeps none beyond a lease. That covers a node that is paused as it answers.
+//!    before it uses a name, and keeps none that another node could change. That covers a node that is paused as it answers, and a
+//!    machine that is suspended.
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -14,8 +15,9 @@ use std::time::Duration;
 
 use fuser::ReplyEntry;
 use futures::channel::oneshot;
+use nix::time::ClockId;
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
-use shoal_env::Lane;
+use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_node::{Attr, FileType};
 
@@ -31,13 +33,22 @@ const TICKS: Duration = Duration::from_millis(30);
 const PATIENCE: Duration = Duration::from_millis(250);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
+/// Sleeps by the kernel's count of ticks. Unlike our own clock, that stands still while the machine is suspended.
+async fn outwait(env: &Env, time: Duration) {
+    let now = || Duration::from(ClockId::CLOCK_MONOTONIC_COARSE.now().expect("Linux has that clock"));
+    let end = now() + time;
+    while let Some(left) = end.checked_sub(now()) {
+        env.sleep(left + Duration::from_millis(1)).await;
+    }
+}
+
 fn open_in(dir: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
     openat2(dir, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty(), ResolveFlags::NO_XDEV).ok()
 }
 
 impl Mounted {
     /// Opens a directory, within an [`outside::call`]. To open it by its number would end its name's timeout.
-    pub(super) fn opener(&self, dir: Ino) -> impl FnOnce() -> Option<OwnedFd> + Send + use<> {
+    fn opener(&self, dir: Ino) -> impl FnOnce() -> Option<OwnedFd> + Send + use<> {
         let (top, names) = self.lent_names.way_to(dir);
         let top = Target { ino: top, entrance: self.revoker.entrance.clone(), thread: 0 };
         move || {
@@ -81,7 +92,7 @@ impl Mounted {
             }
             drop(looking);
             if !names.cancel(serial) {
-                env.sleep(time + TICKS).await;
+                outwait(env, time + TICKS).await;
             }
             names.end(serial, held.is_wanted(), env.now());
         });

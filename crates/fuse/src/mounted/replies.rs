@@ -53,9 +53,6 @@ impl Mounted {
     }
 
     pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
-        if attr.file_type == FileType::Directory {
-            self.count_asks_anew(attr.ino);
-        }
         self.known.found(dir, name, attr);
         self.offer(attr);
         reply.entry(NO_TIME, shown, GENERATION);

@@ -143,7 +143,7 @@ impl Filesystem for Requests {
             }
         }, |((attr, _clearing), seek, _inside)| match seek {
             Some(_) => fs.attr(reply, &attr),
-            None => fs.lend_attr(reply, asker.thread, &attr).await,
+            None => fs.lend_attr(reply, asker.thread, &attr),
         });
     }
 

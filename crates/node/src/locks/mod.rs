@@ -307,9 +307,6 @@ impl State {
         let (now, is_fresh) = (self.env.now(), origin == Origin::Fresh);
         for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
             self.end_leases(&keys);
-            if mode == Mode::Joint {
-                self.end_loans(&keys);
-            }
             if is_vacant {
                 self.items.know(keys.clone());
             }
@@ -388,7 +385,6 @@ impl State {
         let now = self.env.now();
         self.prune_unused(now);
         self.revoke_old_acls(now);
-        self.forget_old_loans(now);
         self.end_if_pages_are_stuck();
         // Whatever holds up a recall has it looked at when it ends. This is only in case one doesn't.
         self.answer_recalls();
@@ -442,7 +438,6 @@ impl State {
     fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
-            self.end_loans(keys);
             self.let_moves_go(keys);
             self.let_sizes_go(keys, keep_shared);
             self.owners.let_go(keys);

@@ -1,5 +1,6 @@
 """Attributes that the kernel keeps for a while are never stale."""
 
+import itertools
 import mmap
 
 from cluster import *
@@ -26,25 +27,24 @@ def lent(fd):
 
 
 def directory(name):
-    os.mkdir(f"{B}/{name}")
+    os.mkdir(f"{A}/{name}")
     return os.open(f"{A}/{name}", os.O_PATH)
 
 
 def a_lent_directory_shows_each_change_at_once():
-    ours = directory("dir")
     changes = [
-        lambda mount: os.chmod(f"{mount}/dir", 0o700 + M.index(mount)),
-        lambda mount: os.utime(f"{mount}/dir", (7, 7)),
-        lambda mount: os.mkdir("sub", dir_fd=dirs[mount]),
-        lambda mount: os.symlink("x", "link", dir_fd=dirs[mount]),
-        lambda mount: os.unlink("link", dir_fd=dirs[mount]),
-        lambda mount: os.rmdir("sub", dir_fd=dirs[mount]),
+        lambda top: os.chmod(f"/proc/self/fd/{top}", 0o700),
+        lambda top: os.utime(f"/proc/self/fd/{top}", (7, 7)),
+        lambda top: os.mkdir("new", dir_fd=top),
+        lambda top: os.symlink("x", "new", dir_fd=top),
+        lambda top: os.unlink("link", dir_fd=top),
+        lambda top: os.rmdir("sub", dir_fd=top),
     ]
-    dirs = {A: ours, B: os.open(f"{B}/dir", os.O_PATH)}
-    for mount in B, A:
-        for change in changes:
-            lent(ours), change(mount)
-            same(*[(it.st_mode, it.st_nlink, it.st_mtime_ns, it.st_ctime_ns) for it in map(os.fstat, dirs.values())])
+    for name, (mount, change) in enumerate(itertools.product([B, A], changes)):
+        ours = directory(name)
+        os.mkdir("sub", dir_fd=ours), os.symlink("x", "link", dir_fd=ours), lent(ours)
+        change(ours if mount == A else os.open(f"{B}/{name}", os.O_PATH))
+        same(*[(it.st_mode, it.st_nlink, it.st_mtime_ns, it.st_ctime_ns) for it in map(os.stat, [ours, f"{B}/{name}"])])
 
 
 def a_lent_directory_shows_a_change_that_its_kernel_does_not_make():
@@ -74,8 +74,22 @@ def a_new_file_shows_each_change_at_once():
 
 def a_loan_runs_out_before_a_stopped_nodes_lease():
     ours, node = directory("dir"), pid_of("node-0")
-    os.fsync(os.open(A, os.O_RDONLY)), lent(ours), pause(node), os.utime(f"{B}/dir", (7, 7))
+    lent(ours), os.fsync(os.open(A, os.O_RDONLY)), pause(node), os.utime(f"{B}/dir", (7, 7))
     same(stat_on_waking(node, f"/proc/{os.getpid()}/fd/{ours}").st_mtime, 7)
+
+
+def the_kernel_keeps_no_attributes_that_another_node_could_change():
+    """A timeout stands still while its machine is suspended. So it must not matter how much of one is left: here, many minutes."""
+    node, top = pid_of("node-0"), os.open(A, os.O_RDONLY)
+    for name, (make, uses) in enumerate(itertools.product([os.mknod, os.mkdir], [0, 100])):
+        make(f"{A}/{name}")
+        ours = lent(os.open(f"{A}/{name}", os.O_PATH))
+        os.fsync(top), [os.fstat(ours) for _ in range(uses)], pause(node)
+        asker = Child(os.access, f"/proc/{os.getpid()}/fd/{ours}", os.R_OK)
+        eventually(lambda: not asker.is_running() or b"fuse_do_getattr" in read(f"/proc/{asker.pid}/stack"))
+        has_asked = asker.is_running()
+        os.kill(node, signal.SIGCONT), asker.result()
+        assert has_asked, (make, uses)
 
 
 def stat_on_waking(node, path):

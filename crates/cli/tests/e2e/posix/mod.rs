@@ -158,11 +158,12 @@ scenarios! {
     }
     loans {
         a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
-        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1 --set commit_interval=1h",
         a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
-        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
         a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
-        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
+        the_kernel_keeps_no_attributes_that_another_node_could_change: "--nodes 2 --servers 1 --set commit_interval=1h --set lease=1h",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1 --set commit_interval=1h",
     }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",

@@ -140,7 +140,7 @@ impl State {
 
     /// For when the lease is over, or we hold nothing any more. True if there is nothing left to wait for.
     pub fn revoke_all(&mut self) -> bool {
-        self.end_loans(&shoal_format::key::range::all());
+        self.end_loans();
         self.revoke(&(Key::inode(Ino(0))..Key::open(Ino(u64::MAX))))
     }
 }
