@@ -6,7 +6,8 @@ const MOST: [(&str, f64); 5] = [("create", 10.5), ("stat", 13.5), ("ls", 9.5), (
 
 #[test]
 fn everyday_jobs_take_no_more_requests_than_they_need() {
-    let cluster = Scratch::up("--nodes 1 --servers 1");
+    // A directory is lent only until its first commit.
+    let cluster = Scratch::up("--nodes 1 --servers 1 --set commit_interval=1h");
     let table = cluster.ok(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/count-requests.py D/mnt/0 400"));
     print!("{table}");
     for (job, most) in MOST {
