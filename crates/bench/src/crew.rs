@@ -4,6 +4,7 @@
 //! contend for its table of descriptors, and library nodes would share an allocator.
 
 use std::io::{self, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -19,7 +20,8 @@ use crate::site::Via;
 
 /// Workers that send messages of type `M`. Dropping it kills those that are left.
 pub struct Crew<M> {
-    command: Command,
+    subcommand: String,
+    via: Via,
     workers: Vec<Child>,
     /// Set before a worker is killed on purpose, so that its end is no news.
     replaced: Vec<Arc<AtomicBool>>,
@@ -45,13 +47,9 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
 
     /// The same, with the preloaded library if `via` asks for it.
     pub fn start_via(via: Via, subcommand: &str, count: usize) -> Result<Self> {
-        let ((sender, inbox), mut command) = (mpsc::channel(), Command::new(std::env::current_exe()?));
-        command.args(["bench", subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        if via == Via::Preload {
-            command.envs(shoal_cluster::preload_variables()?);
-        }
+        let ((sender, inbox), subcommand) = (mpsc::channel(), subcommand.to_owned());
         let (workers, replaced, dismissed) = Default::default();
-        let mut crew = Self { command, workers, replaced, sender, inbox, dismissed };
+        let mut crew = Self { subcommand, via, workers, replaced, sender, inbox, dismissed };
         for index in 0..count {
             let (worker, is_replaced) = crew.spawn(index)?;
             crew.workers.push(worker);
@@ -61,7 +59,15 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
     }
 
     fn spawn(&mut self, index: usize) -> Result<(Child, Arc<AtomicBool>)> {
-        let mut worker = self.command.spawn().context("can't start a worker")?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["bench", &self.subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        if self.via == Via::Preload {
+            command.envs(shoal_cluster::preload_variables()?);
+        }
+        if let Some(group) = crate::network::group_of_worker(index) {
+            command.gid(group);
+        }
+        let mut worker = command.spawn().context("can't start a worker")?;
         let mut pipe = BufReader::new(worker.stdout.take().expect("it was piped"));
         let (sender, replaced) = (self.sender.clone(), Arc::<AtomicBool>::default());
         let is_replaced = replaced.clone();

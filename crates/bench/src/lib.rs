@@ -20,6 +20,8 @@ mod interrupt;
 mod libc_calls;
 mod memory;
 mod monitor;
+mod namespace;
+mod network;
 mod retag;
 mod search;
 mod site;
@@ -65,6 +67,8 @@ pub enum Bench {
     Fragments(size::fragments::Args),
     /// Build a large tag index; then compact it, scan it and delete it, measuring from outside
     Compact(Box<compact::Args>),
+    /// Run a command beside a cluster on an emulated network, and count the packets of each link
+    Network(Box<network::Args>),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -92,6 +96,7 @@ impl Bench {
             Bench::Directory(args) => size::directory::run(&args),
             Bench::Fragments(args) => size::fragments::run(&args),
             Bench::Compact(args) => compact::run(&args),
+            Bench::Network(args) => network::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

@@ -11,6 +11,7 @@ use shoal_format::Term;
 use shoal_format::status::{Backlog, Status};
 
 use crate::client::Route;
+use crate::network::{Counts, Network};
 use crate::site::Site;
 
 /// Short enough to catch the backlog near its peaks.
@@ -42,6 +43,7 @@ pub struct Watched {
     /// By role, up to the last sample.
     pub cpu_s: BTreeMap<String, f64>,
     pub traffic: Option<Traffic>,
+    pub links: Option<Counts>,
     /// The cluster's processes that no longer run.
     pub dead: Vec<String>,
 }
@@ -65,6 +67,7 @@ impl Monitor {
             .chain(site.routes.iter().map(|route| role_of_worker(route).to_owned()).zip(workers))
             .chain([("bench".to_owned(), std::process::id())])
             .filter_map(|(role, pid)| Some(Process { role, pid, first: Usage::of(pid)?, cpu_s: 0.0 }));
+        site.network().inspect(|network| network.begin());
         Self { statuses, leaders: None, processes: processes.collect(), traffic: site.traffic() }
     }
 
@@ -100,6 +103,7 @@ impl Monitor {
     }
 
     pub fn finish(mut self, site: &Site) -> Watched {
+        let links = site.network().map(Network::counts);
         self.catch_up();
         // The last status is older than whatever let the work end, such as a fence.
         if let Some(last) = site.watch().and_then(|watch| (0..LAST_TRIES).find_map(|_| watch.status().ok())) {
@@ -114,7 +118,7 @@ impl Monitor {
         let traffic = ends.and_then(|(then, now)| traffic_between(&then, &now));
         let processes = site.cluster().into_iter().flat_map(|cluster| cluster.ps());
         let dead = processes.filter(|process| !process.alive).map(|process| process.name).collect();
-        Watched { leaders: self.leaders, cpu_s, traffic, dead }
+        Watched { leaders: self.leaders, cpu_s, traffic, links, dead }
     }
 }
 

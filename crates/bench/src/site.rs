@@ -15,6 +15,7 @@ use shoal_env::{Env, Threads};
 use shoal_format::status::Status;
 
 use crate::client::{Mounted, Route};
+use crate::network::{Network, NetworkArgs};
 
 /// For an answer from the leader or a store.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -22,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Debug, Clone, clap::Args)]
 #[command(group = clap::ArgGroup::new("place").required(true))]
 #[command(mut_group("ClusterArgs", |group| group.conflicts_with_all(["mounts", "config"])))]
+#[command(mut_group("NetworkArgs", |group| group.conflicts_with_all(["mounts", "config", "outside"])))]
 pub struct SiteArgs {
     /// Bring a cluster up here, reopening the volume if there is one
     #[arg(long, group = "place", requires = "nodes", value_name = "D")]
@@ -41,6 +43,9 @@ pub struct SiteArgs {
 
     #[command(flatten)]
     pub cluster: ClusterArgs,
+
+    #[command(flatten)]
+    pub network: NetworkArgs,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -86,7 +91,15 @@ impl SiteArgs {
     /// A cluster in `dir`, with no mounts.
     pub fn for_library(dir: &Path, nodes: u32, cluster: &ClusterArgs) -> Self {
         let (dir, cluster) = (Some(dir.to_owned()), cluster.clone());
-        Self { dir, mounts: Vec::new(), config: None, nodes: Some(nodes), via: Some(Via::Library), cluster }
+        Self {
+            dir,
+            mounts: Vec::new(),
+            config: None,
+            nodes: Some(nodes),
+            via: Some(Via::Library),
+            cluster,
+            network: NetworkArgs::default(),
+        }
     }
 
     /// For a benchmark that has only library nodes. False if mounts were asked for.
@@ -116,6 +129,7 @@ pub struct Site {
     pub routes: Vec<Route>,
     watch: Option<Watch>,
     own: Option<Cluster>,
+    network: Option<Network>,
 }
 
 /// How to ask the leader for its status.
@@ -141,7 +155,6 @@ impl Watch {
 impl Site {
     pub fn open(args: &SiteArgs) -> Result<Self> {
         // These benchmarks save by `fsync`. A cluster that is running keeps to the default.
-        let is_running = |dir| Cluster::open(dir).is_ok_and(|it| it.ps().iter().any(|process| process.alive));
         let only_fsync_saves = !args.dir.as_deref().is_some_and(is_running);
         Self::open_with(args, Plan { only_fsync_saves, ..Plan::default() })
     }
@@ -149,8 +162,16 @@ impl Site {
     /// A cluster of our own follows `usual` wherever `args` say nothing.
     pub fn open_with(args: &SiteArgs, usual: Plan) -> Result<Self> {
         let nodes = args.node_count() as usize;
-        let mut site = Self { routes: Vec::new(), watch: None, own: None };
+        let mut site = Self { routes: Vec::new(), watch: None, own: None, network: None };
         let config = match (&args.dir, &args.config) {
+            (Some(dir), _) if args.network.is_emulated() => {
+                ensure!(!is_running(dir), "the cluster is running on the real network; `shoal down` first");
+                crate::namespace::enter()?;
+                let cluster = site.own.insert(bring_up(dir, args, Plan { own_groups: true, ..usual })?);
+                let library_nodes = if args.via() == Via::Library { nodes } else { 0 };
+                site.network = Some(Network::start(&args.network, &cluster.ps(), library_nodes)?);
+                cluster.config_path()
+            }
             (Some(dir), _) => site.own.insert(bring_up(dir, args, usual)?).config_path(),
             (None, Some(config)) => {
                 ensure!(args.via() == Via::Library, "--config is for library nodes; use --mounts for mounts");
@@ -188,6 +209,10 @@ impl Site {
         self.own.as_ref()
     }
 
+    pub fn network(&self) -> Option<&Network> {
+        self.network.as_ref()
+    }
+
     /// Of each store of our own cluster, if all answer.
     pub fn traffic(&self) -> Option<Vec<Traffic>> {
         let (Some(_), Some(Watch::Stores(env, devices))) = (&self.own, &self.watch) else { return None };
@@ -219,6 +244,10 @@ impl Drop for Site {
             say(format_args!("shoal: can't stop the cluster: {error:#}"));
         }
     }
+}
+
+pub fn is_running(dir: &Path) -> bool {
+    Cluster::open(dir).is_ok_and(|it| it.ps().iter().any(|process| process.alive))
 }
 
 pub fn signal(pid: u32, signal: Signal) -> Result<()> {

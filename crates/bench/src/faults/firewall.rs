@@ -4,13 +4,13 @@
 //! the run. All of it shares one address, so a connection's ends are told apart otherwise: the
 //! listener by its port, and the dialler by the group that it runs in.
 
-use std::io::Write;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
-use nix::sched::{CloneFlags, unshare};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use shoal_cluster::{Process, say};
+
+use crate::namespace::{self, run};
 
 /// Packets are dropped as they arrive, so that their sender learns nothing.
 const RULES: &str = "table ip shoal {
@@ -46,8 +46,7 @@ impl Firewall {
             ensure!(is_alone, "this network isn't private; use `bench/ceph run`");
             nft("add table ip shoal\ndelete table ip shoal")?;
         } else {
-            unshare(CloneFlags::CLONE_NEWNET).context("can't make a network namespace, which takes root")?;
-            run(Command::new("ip").args(["-batch", "-"]), "link set lo up\n")?;
+            namespace::enter()?;
         }
         nft(RULES)?;
         Ok(Self { cuts: Mutex::default() })
@@ -106,14 +105,4 @@ impl Drop for Firewall {
 /// Atomically.
 fn nft(script: &str) -> Result<()> {
     run(Command::new("nft").args(["-f", "-"]), script)
-}
-
-fn run(command: &mut Command, input: &str) -> Result<()> {
-    let program = command.get_program().display().to_string();
-    let spawned = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
-    let mut child = spawned.with_context(|| format!("can't run {program}"))?;
-    child.stdin.take().expect("it was piped").write_all(input.as_bytes())?;
-    let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "{program} failed: {:.300}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }

@@ -69,8 +69,15 @@ pub fn judge(args: &JudgeArgs) -> Result<()> {
 }
 
 fn run_here(args: &Args, dir: &Path) -> Result<Report> {
-    let is_running = Cluster::open(dir).is_ok_and(|cluster| cluster.ps().iter().any(|process| process.alive));
-    ensure!(!is_running, "a cluster is running in {}; stop it with `shoal down`", dir.display());
+    ensure!(
+        !args.site.network.is_emulated(),
+        "--network can't be used here, since the partitions have their own"
+    );
+    ensure!(
+        !crate::site::is_running(dir),
+        "a cluster is running in {}; stop it with `shoal down`",
+        dir.display()
+    );
     let ceph = args.ceph.as_deref().map(Ceph::open).transpose()?;
     // From a network of our own, no disk that somebody else runs could be reached.
     let stays =

@@ -16,6 +16,7 @@ use super::tally::{Second, Stalls, Tally};
 use super::workload::Job;
 use super::writer::Step;
 use crate::monitor::Watched;
+use crate::network::Counts;
 use crate::site::Via;
 
 #[derive(Debug, Serialize)]
@@ -101,6 +102,8 @@ pub struct Report {
     disk_bytes_written_per_file: Option<f64>,
     /// From the start until the last sync has returned.
     disk_traffic: Option<Traffic>,
+    /// Likewise, on an emulated network.
+    links: Option<Counts>,
     /// Each the most that any process of the role held, at a look once a second.
     server_rss_mib: Option<f64>,
     node_rss_mib: Option<f64>,
@@ -225,6 +228,7 @@ impl Report {
             disk_bytes_written_per_file: (seen.traffic)
                 .map(|traffic| traffic.bytes_written as f64 / tally.files_written.max(1) as f64),
             disk_traffic: seen.traffic,
+            links: seen.links,
             server_rss_mib: peak_rss("server"),
             node_rss_mib: peak_rss("node"),
             store_rss_mib: peak_rss("store"),
@@ -310,6 +314,7 @@ impl fmt::Display for Report {
             line("Lost", Some(format!("the machine with nodes {nodes:?}, at {at_s:.0} s: {why}")))?;
         }
         line("Died", (!self.dead_processes.is_empty()).then(|| self.dead_processes.join(", ")))?;
+        line("Links", self.links.as_ref().map(ToString::to_string))?;
         line("Cost", self.cost())?;
         let cpu: Vec<_> =
             self.cpu_s.iter().map(|(role, s)| format!("{role} {:.1}", s / *secs as f64)).collect();

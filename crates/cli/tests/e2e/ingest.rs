@@ -43,6 +43,24 @@ fn on_machines(scratch: &Scratch, test: u16, flags: &str, places: &[&str]) -> Va
 }
 
 #[test]
+fn an_emulated_network_delays_counts_and_cuts_packets() {
+    for via in ["mount", "library"] {
+        let network = "--network rtt=2ms,packets=100000 \
+            --link node-1,cut,at=1s,for=600ms --link store-0,rtt=40ms,for=2s";
+        let report =
+            ingest(&Scratch::new(), &format!("--dir D --nodes 2 --secs 2 --rate 100 --via {via} {network}"));
+        let number = |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap();
+        // Each search asks the store who leads.
+        assert!(number("/search_p50_ms") >= 42.0, "{report}");
+        assert!(
+            number("/links/leader/with/node-1/packets_per_s") > 0.0 && number("/links/leader/busy") > 0.0
+        );
+        assert!(number("/links/store-0/with/leader/bytes_per_s") > 0.0);
+        assert!(number("/links/node-1/dropped") > 0.0 && number("/links/nodes/dropped") == 0.0, "{report}");
+    }
+}
+
+#[test]
 fn by_mount_and_then_by_library_on_one_volume_with_one_seed() {
     let scratch = Scratch::new();
     let mut files = 0;
