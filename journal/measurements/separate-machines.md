@@ -8,3 +8,25 @@
    That decides what to mend, and the size of the next cluster. It takes a few minutes on an empty volume: 8 stores, 5 servers, and 20 machines of 8 cores for the mounts.
 2. **The customer's day.** Do 240 mounts make 400,000 files a second for 30 minutes on 3 billion files, within the limits, with the leader's machine lost half-way? That volume alone is three times our disk.
 3. **The next target.** Do 1,000 library nodes make 1,000,000 a second for five minutes, with 500 searches a second?
+
+## The machines
+
+They are virtual, on shared hosts, and joined by tunnels in user space. A bare round trip at rest takes 2 to 4 ms. Their processors differ by up to a factor of two, and the hosts withheld 45 to 50% of the time of one store and one server.
+All figures are single runs, with TLS and default settings. `docs/running.md` has the commands. Segments are TCP's own counts, for ten seconds in the middle of a run.
+
+## 1. What fills first
+
+`84bff8a7` without link-time optimisation, 20 or 30 s each, on a volume that began empty. No answer was wrong.
+
+| Offered | Files a second, last quarter | Search p50, p99 | Sync p99 | Mean ms: own file, shared file, change | Leader's segments in, out | Recalls for a change |
+|---|---|---|---|---|---|---|
+| 400,000 by 240 mounts | 109,000 | 38, 100 ms | 107 ms | 1.8, 47, 67 | 104,000, 124,000 | 3.4 |
+| The same with `--shared-percent 0` | 234,000 | 46, 174 | 155 | 1.6, none, 69 | 58,000, 72,000 | 2.3 |
+| 400,000 under `shoal run` | 80,000 | 47, 145 | 136 | 0.3, 93, 108 | | 3.9 |
+| 400,000 by 240 library nodes | 404,000 | 45, 184 | 177 | 0.0, 1.4, 28 | 43,000, 58,000 | 0.5 |
+| 1,000,000 by 1,000, with 500 searches | 184,000 | 467, 3,269 | 1,372 | 1.3, 49, 378 | 56,000, 75,000 | 1.1 |
+
+- **The guess was right, but it is only half.** A writer has 1.2 ms for each file. By mount, shared files take 2.4 ms of that, and changes 0.7. A change by mount costs five times the recalls that it does by library.
+- A mount and its writers take 0.5 ms of processor for a file, so the peak needs 200 busy cores. Two fifths of that is waking a thread on another core; Shoal's own code is a fifth.
+- **1,000 nodes collapse.** A bare round trip from the leader took 73 ms, and a batch of the journal 150. Half the searches went back to the leader, which made it worse.
+- A merging server's link is bursty: during a fill its bare round trips took 20 to 127 ms at p90. The fill made 1.9 million files a second, limited by compaction.
