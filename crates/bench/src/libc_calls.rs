@@ -10,16 +10,26 @@ use std::os::fd::{AsFd, AsRawFd};
 use nix::errno::Errno;
 use nix::fcntl::{OFlag, openat};
 use nix::sys::stat::Mode;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, XattrFlags};
 
 pub fn open(at: impl AsFd, path: &[u8], flags: OFlags) -> io::Result<File> {
     Ok(openat(at, path, OFlag::from_bits_retain(flags.bits() as i32), Mode::from_bits_retain(0o644))?.into())
 }
 
 pub fn set_xattr(file: &File, name: &CStr, value: &[u8]) -> io::Result<()> {
+    set_xattr_as(file, name, value, XattrFlags::empty())
+}
+
+pub fn set_xattr_as(file: &File, name: &CStr, value: &[u8], how: XattrFlags) -> io::Result<()> {
     // SAFETY: the name ends in NUL, and the value is that long.
     let set = unsafe {
-        nix::libc::fsetxattr(file.as_raw_fd(), name.as_ptr(), value.as_ptr().cast(), value.len(), 0)
+        nix::libc::fsetxattr(
+            file.as_raw_fd(),
+            name.as_ptr(),
+            value.as_ptr().cast(),
+            value.len(),
+            how.bits() as i32,
+        )
     };
     Ok(Errno::result(set).map(drop)?)
 }

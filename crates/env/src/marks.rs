@@ -213,6 +213,8 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    /// A node has done what a program asked for through its ring.
+    RingAnswered,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

@@ -70,6 +70,11 @@ impl Thread {
         numbers(&status, "NSpid:").or_else(|| numbers(&status, "Pid:"))?.pop()
     }
 
+    /// Whether it knows its threads by the numbers that we do.
+    pub fn has_our_numbers(self) -> bool {
+        numbers(&self.read("status"), "NSpid:").is_some_and(|numbers| numbers == [self.0])
+    }
+
     /// Whether neither SELinux, AppArmor nor Smack has given it a label. Before a policy is loaded, SELinux says `kernel`.
     pub fn is_unconfined(self) -> bool {
         match std::fs::read(format!("/proc/{}/attr/current", self.0)) {

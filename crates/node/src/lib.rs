@@ -54,7 +54,7 @@ pub use crate::fs::{
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
-pub use crate::rings::{Applicant, Offer, Ring};
+pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,

@@ -2,7 +2,7 @@
 
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstatfs};
 use rustix::io::Errno;
-use shoal_ring::{BEST_IO_SIZE, Call, MAX_WRITE, SetTime};
+use shoal_ring::{BEST_IO_SIZE, Call, MAX_WRITE, SetTime, Stat};
 
 use crate::descriptors::{Descriptor, are_any, real, with};
 use crate::entry::{Answer, Args, fail};
@@ -11,6 +11,20 @@ use crate::memory;
 use crate::place::{borrow, identify, is_writable};
 
 const BILLION: i64 = 1_000_000_000;
+
+pub fn give_stat(device: u64, found: &Stat, result: usize) -> Answer {
+    // SAFETY: it is plain numbers.
+    let mut stat: libc::stat = unsafe { std::mem::zeroed() };
+    (stat.st_dev, stat.st_ino, stat.st_nlink) = (device, found.ino, found.nlink.into());
+    (stat.st_mode, [stat.st_uid, stat.st_gid]) = (found.mode, found.owner);
+    (stat.st_size, stat.st_blocks, stat.st_blksize) =
+        (found.size as i64, found.blocks as i64, BEST_IO_SIZE.into());
+    let [atime, mtime, ctime] = found.times.map(|time| (time.div_euclid(BILLION), time.rem_euclid(BILLION)));
+    (stat.st_atime, stat.st_atime_nsec) = atime;
+    (stat.st_mtime, stat.st_mtime_nsec) = mtime;
+    (stat.st_ctime, stat.st_ctime_nsec) = ctime;
+    memory::write(result, stat).map(|()| 0)
+}
 
 impl Link {
     pub fn change(&mut self, slot: usize, call: Call) -> Answer {
@@ -23,18 +37,13 @@ impl Link {
 
     /// For a file that has just been found or confirmed.
     pub fn stat(&self, slot: usize, result: usize) -> Answer {
-        let (file, split) =
-            (self.writer.file(slot), |time: i64| (time.div_euclid(BILLION), time.rem_euclid(BILLION)));
-        // SAFETY: it is plain numbers.
-        let mut stat: libc::stat = unsafe { std::mem::zeroed() };
-        (stat.st_dev, stat.st_ino, stat.st_nlink) = (self.device, file.ino, 1);
-        (stat.st_mode, stat.st_uid, stat.st_gid) = (libc::S_IFREG | u32::from(file.mode), file.uid, file.gid);
-        (stat.st_size, stat.st_blocks, stat.st_blksize) =
-            (file.size as i64, file.blocks() as i64, BEST_IO_SIZE.into());
-        (stat.st_atime, stat.st_atime_nsec) = split(file.atime);
-        (stat.st_mtime, stat.st_mtime_nsec) = split(file.mtime);
-        (stat.st_ctime, stat.st_ctime_nsec) = split(file.ctime);
-        memory::write(result, stat).map(|()| 0)
+        let file @ &shoal_ring::File { ino, size, uid, gid, .. } = self.writer.file(slot);
+        let (mode, times) = (libc::S_IFREG | u32::from(file.mode), [file.atime, file.mtime, file.ctime]);
+        give_stat(
+            self.device,
+            &Stat { ino, mode, nlink: 1, owner: [uid, gid], size, blocks: file.blocks(), times },
+            result,
+        )
     }
 
     /// Likewise. Only the first attributes are worth answering for, since copying programs list before they set.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
-use shoal_ring::{Call, blank_of};
+use shoal_ring::{Ask, Call, blank_of};
 
 use crate::descriptors::{all_real, are_any, are_within_limits, real};
 use crate::entry::{Answer, fail};
@@ -15,8 +15,8 @@ use crate::fd::Fd;
 use crate::link::{Link, Machine, connect_to};
 use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
-use crate::process::{Process, home, is_off, may_make_files};
-use crate::{by_descriptor, kept};
+use crate::process::{Home, Process, home, is_off, may_make_files};
+use crate::{by_descriptor, kept, passing};
 
 /// Those that a placeholder can stand for.
 const PLAIN: OFlags = OFlags::RWMODE
@@ -68,7 +68,7 @@ fn follow(from: i32, path: usize) -> Option<(u64, u64)> {
 fn leased(
     (from, path): (usize, usize),
     changes: bool,
-    answer: impl FnOnce(&mut Process, usize, &Place) -> Answer,
+    answer: impl FnOnce(&'static Home, &Place) -> Answer,
 ) -> Answer {
     or_pass(from, path, || {
         let Some(home) = home().filter(|home| home.has_leases() && !is_off()) else {
@@ -76,41 +76,47 @@ fn leased(
         };
         let place = Place::find_leased(from as i32, memory::string(path)?)
             .filter(|it| home.may_have_ring_to(it.device) && (!changes || it.is_writable()))?;
-        home.with(|process| process.link_to(place.device).and_then(|link| answer(process, link, &place)))
+        answer(home, &place)
     })
 }
 
-/// The same, for a call on a file that is leased. A name that is sure to be missing gives `ENOENT`.
-fn on_file(from: usize, path: usize, answer: impl FnOnce(&mut Link, usize) -> Answer) -> Answer {
-    leased((from, path), false, |process, link, place| {
-        let link = process.link(link);
-        link.find(place)?.map_or_else(|| Some(fail(Errno::NOENT)), |slot| answer(link, slot))
-    })
+impl Home {
+    /// For a call on a file that is leased. A name that is sure to be missing gives `ENOENT`.
+    fn on_file(&'static self, place: &Place, answer: impl FnOnce(&mut Link, usize) -> Answer) -> Answer {
+        self.with_link(place.device, |link| {
+            link.find(place)?.map_or_else(|| Some(fail(Errno::NOENT)), |slot| answer(link, slot))
+        })?
+    }
 }
 
-/// Runs `make` for a file that may be new. If that doesn't make it, the mount will, and may grant a lease with it.
+/// Runs `make` for a file that may be new, and again if a lease can be had. If that doesn't make it, the mount will.
 fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer {
     // Many programs make one file, and a ring would only cost them time.
     static HAS_MADE_ONE: AtomicBool = AtomicBool::new(false);
-    let attempt = || {
+    // `None` without a ring.
+    let attempt = |may_wish: bool| {
         let home = home().filter(|home| home.may_have_ring_to(place.device))?;
         if !place.is_writable() {
-            return Some(None);
+            return Some(Err(None));
         }
         home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
-            let answer = make(process, link);
-            if answer.is_some() {
-                process.note_made();
-            } else if are_within_limits() {
-                let link = process.link(link);
-                link.writer.wish(link.shared, place.get());
-            }
-            Some(answer)
+            let answer = make(process, link).inspect(|_| process.note_made());
+            let Link { writer, shared, .. } = process.link(link);
+            Some(answer.ok_or_else(|| {
+                (may_wish && are_within_limits()).then(|| writer.wish(shared, place.get()))?
+            }))
         })
     };
-    attempt()
-        .or_else(|| HAS_MADE_ONE.swap(true, Relaxed).then(|| connect_to(place)).and_then(|()| attempt()))?
+    let connected = || HAS_MADE_ONE.swap(true, Relaxed).then(|| connect_to(place));
+    match attempt(true).or_else(|| connected().and_then(|()| attempt(true)))? {
+        Ok(answer) => Some(answer),
+        Err(wished) => {
+            let (wish, permit) = wished?;
+            home()?.get_lease(place, wish, permit)?;
+            attempt(false)?.ok()
+        }
+    }
 }
 
 impl Link {
@@ -172,12 +178,18 @@ pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> A
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
-    match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
-        Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |process, link, place| {
-            process.open(link, place, flags, 0, None)
+    let answer = match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
+        Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |home, place| {
+            home.with(|process| process.open(process.link_to(place.device)?, place, flags, 0, None))
         }),
         None => pass(from, path),
-    }
+    };
+    answer.or_else(|| passing::open(from, path, flags))
+}
+
+pub fn make_directory(from: usize, path: usize, mode: usize) -> Answer {
+    leased((from, path), true, |home, place| home.make_directory(place, mode as u16))
+        .or_else(|| passing::call(from, path, libc::SYS_mkdirat, [from, path, mode, 0, 0, 0]))
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.
@@ -220,24 +232,43 @@ pub fn stat(from: usize, path: usize, result: usize, flags: usize) -> Answer {
     if flags as i32 == libc::AT_EMPTY_PATH && are_any() && memory::string(path) == Some(b"") {
         by_descriptor::stat(from, result)
     } else if only_follows(flags) {
-        on_file(from, path, |link, slot| link.stat(slot, result))
+        leased((from, path), false, |home, place| {
+            home.on_file(place, |link, slot| link.stat(slot, result)).or_else(|| {
+                by_descriptor::give_stat(
+                    place.device,
+                    &home.ask_about_directory(place, || Some(Ask::Stat))?,
+                    result,
+                )
+            })
+        })
     } else {
         pass(from, path)
     }
 }
 
 pub fn list_xattrs(path: usize) -> Answer {
-    on_file(libc::AT_FDCWD as usize, path, |link, slot| link.list_xattrs(slot))
+    leased((libc::AT_FDCWD as usize, path), false, |home, place| {
+        home.on_file(place, |link, slot| link.list_xattrs(slot))
+    })
+}
+
+/// `cp -a` removes the default ACL of each directory that it has made.
+pub fn remove_xattr(path: usize, name: usize) -> Answer {
+    let ask = || (memory::string(name)? == b"system.posix_acl_default").then_some(Ask::RemoveDefaultAcl);
+    leased((libc::AT_FDCWD as usize, path), true, |home, place| {
+        home.ask_about_directory(place, ask).map(|_| 0)
+    })
 }
 
 pub fn change<'a>(from: usize, path: usize, flags: usize, call: impl FnOnce() -> Option<Call<'a>>) -> Answer {
     if !only_follows(flags) {
         return pass(from, path);
     }
-    leased((from, path), true, |process, link, place| {
-        let link = process.link(link);
-        let slot = link.find(place)??;
-        link.change(slot, call()?)
+    leased((from, path), true, |home, place| {
+        let call = call()?;
+        let on_file = |link: &mut Link| link.find(place)?.and_then(|slot| link.change(slot, call));
+        let on_directory = || home.ask_about_directory(place, || call.on_attributes().map(Ask::Change));
+        home.with_link(place.device, on_file)?.or_else(|| on_directory().map(|_| 0))
     })
 }
 
@@ -247,10 +278,11 @@ pub fn rename((from, old): (usize, usize), (to, new): (usize, usize), flags: usi
     or_pass(to, new, || {
         let target = is_worthwhile.then(|| Place::find_leased(to as i32, memory::string(new)?)).flatten();
         let Some(target) = target else { return pass(from, old) };
-        leased((from, old), true, |process, link, place| {
-            let link = process.link(link);
-            let slot = link.find(place).filter(|_| place.dir == target.dir)??;
-            link.persist(|writer, shared| writer.rename(shared, &Machine, slot, target.get())).map(|()| 0)
+        leased((from, old), true, |home, place| {
+            home.with_link(place.device, |link| {
+                let slot = link.find(place).filter(|_| place.dir == target.dir)??;
+                link.persist(|writer, shared| writer.rename(shared, &Machine, slot, target.get())).map(|()| 0)
+            })?
         })
     })
 }

@@ -8,7 +8,7 @@ use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY};
 
 use crate::descriptors::{self as fds, all_real, real};
 use crate::entry::{Answer, Args, Hook, hook};
-use crate::{by_descriptor as on, by_path as at, confinement, kept, process, stdio as streams};
+use crate::{by_descriptor as on, by_path as at, confinement, kept, passing, process, stdio as streams};
 
 const CWD: usize = AT_FDCWD as usize;
 const NOFOLLOW: usize = AT_SYMLINK_NOFOLLOW as usize;
@@ -32,6 +32,8 @@ hooks! {
     fopen fopen64 => |a| streams::open(a[0], a[1]);
     mknod => |a| at::make(CWD, a[0], a[1]);
     mknodat => |a| at::make(a[0], a[1], a[2]);
+    mkdir => |a| at::make_directory(CWD, a[0], a[1]);
+    mkdirat => |a| at::make_directory(a[0], a[1], a[2]);
     rename => |a| at::rename((CWD, a[0]), (CWD, a[1]), 0);
     renameat => |a| at::rename((a[0], a[1]), (a[2], a[3]), 0);
     renameat2 => |a| at::rename((a[0], a[1]), (a[2], a[3]), a[4]);
@@ -39,7 +41,9 @@ hooks! {
     __xstat __xstat64 __lxstat __lxstat64 => |a| at::stat(CWD, a[1], a[2], 0);
     fstatat fstatat64 => |a| at::stat(a[0], a[1], a[2], a[3]);
     __fxstatat __fxstatat64 => |a| at::stat(a[1], a[2], a[3], a[4]);
-    setxattr lsetxattr => |a| at::change(CWD, a[0], 0, || on::xattr_call(a));
+    setxattr => |a| set_xattr(libc::SYS_setxattr, a);
+    lsetxattr => |a| set_xattr(libc::SYS_lsetxattr, a);
+    removexattr lremovexattr => |a| at::remove_xattr(a[0], a[1]);
     listxattr llistxattr => |a| at::list_xattrs(a[0]);
     chmod lchmod => |a| at::change(CWD, a[0], 0, || on::chmod_call(a[1]));
     fchmodat => |a| at::change(a[0], a[1], a[3], || on::chmod_call(a[2]));
@@ -89,10 +93,12 @@ hooks! {
 
     // What may reach a descriptor by a path.
     access eaccess euidaccess readlink __readlink_chk realpath __realpath_chk canonicalize_file_name truncate truncate64
-    pathconf link getxattr lgetxattr removexattr lremovexattr utime utimes lutimes statfs statfs64 statvfs statvfs64
+    pathconf link getxattr lgetxattr utime utimes lutimes statfs statfs64 statvfs statvfs64
     opendir scandir scandir64 chdir => |a| at::pass(CWD, a[0]).and(None);
-    statx faccessat readlinkat __readlinkat_chk futimesat name_to_handle_at mkdirat unlinkat mkfifoat
+    statx faccessat readlinkat __readlinkat_chk futimesat name_to_handle_at mkfifoat
         => |a| at::pass(a[0], a[1]);
+    unlink => |a| passing::call(CWD, a[0], libc::SYS_unlink, *a);
+    unlinkat => |a| at::pass(a[0], a[1]).or_else(|| passing::call(a[0], a[1], libc::SYS_unlinkat, *a));
     linkat => |a| at::pass(a[0], a[1]).or_else(|| real(a[2]));
     symlinkat => |a| real(a[1]);
     inotify_add_watch => |a| at::pass(CWD, a[1]);
@@ -113,6 +119,10 @@ hooks! {
 
     // What gives a program a way past all of these.
     dlsym => |a| finds_hidden_function(a[0], a[1]).then(process::turn_off)?;
+}
+
+fn set_xattr(number: libc::c_long, a: &Args) -> Answer {
+    at::change(CWD, a[0], 0, || on::xattr_call(a)).or_else(|| passing::call(CWD, a[0], number, *a))
 }
 
 /// Whether a library's handle leads to a function that we stand in for, as that of `ctypes.CDLL("libc.so.6")` does.

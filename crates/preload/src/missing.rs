@@ -92,7 +92,7 @@ pub fn bare_call(number: c_long, args: Args) -> isize {
     result
 }
 
-fn call(number: c_long, args: Args) -> isize {
+pub fn call(number: c_long, args: Args) -> isize {
     let result = bare_call(number, args);
     if (-4095..0).contains(&result) { fail(Errno::from_raw_os_error(-result as i32)) } else { result }
 }

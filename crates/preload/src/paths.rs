@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use shoal_ring::{Directory, STEPS, hash};
+use shoal_ring::{Directory, STEPS, Shared, hash};
 
 use crate::link::{Machine, ring_bell};
 use crate::place::{Place, borrow, directory_at};
@@ -80,6 +80,26 @@ impl Paths {
     pub fn may_be_leased(&self, parent: &[u8]) -> bool {
         self.last_walked.load(Relaxed) == fingerprint(parent)
     }
+
+    fn walk(&self, shared: &Shared, version: u64, from: Directory, path: &[u8]) -> Option<u64> {
+        let is_bare = |place: usize, dir| self.proofs[place].load(Relaxed) == proof(from.mount, version, dir);
+        shared.follow(&Machine, from.ino, path, is_bare)
+    }
+
+    /// The directory that has this name.
+    pub fn step_from(&self, shared: &Shared, place: &Place) -> Option<u64> {
+        shared.follow(&Machine, place.dir.ino, place.name, |_, _| true)?;
+        self.walk(shared, self.version()?, place.dir, place.name)
+    }
+
+    /// For a directory that was `made` after the table of mounts had this `version`, so that nothing was mounted on it.
+    pub fn note_new(&self, shared: &Shared, version: u64, place: &Place, made: u64) {
+        shared.follow(&Machine, place.dir.ino, place.name, |at, dir| {
+            (dir == made)
+                .then(|| self.proofs[at].store(proof(place.dir.mount, version, dir), Relaxed))
+                .is_some()
+        });
+    }
 }
 
 impl Home {
@@ -88,30 +108,30 @@ impl Home {
         &self,
         version: u64,
         from: i32,
-        (parent, name): (&'a [u8], &'a [u8]),
+        path: (&'a [u8], &'a [u8]),
     ) -> Option<Option<Place<'a>>> {
+        let place = self.base_of(from, path)?;
+        let ino = self.paths.walk(self.ring_to(place.device)?, version, place.base, place.rest);
+        Some(ino.map(|ino| Place { dir: Directory { ino, ..place.base }, ..place }))
+    }
+
+    /// The path with only its prefix followed, if it may lead to a ring's mount.
+    pub fn base_of<'a>(&self, from: i32, (parent, name): (&'a [u8], &'a [u8])) -> Option<Place<'a>> {
         let split = |last: u64| {
             parent.split_at_checked((last % LENGTHS) as usize).filter(|it| fingerprint(it.0) == last)
         };
         let known = self.paths.prefixes.iter().find_map(|last| split(last.load(Relaxed)));
         let (prefix, rest) = known.unwrap_or((&[], parent));
-        if prefix.is_empty() && rest.starts_with(b"/") {
+        if prefix.is_empty() && rest.starts_with(b"/") || from < 0 && from != libc::AT_FDCWD {
             return None;
         }
         let (device, base) = directory_at(from, prefix)?;
-        let is_bare =
-            |place: usize, dir| self.paths.proofs[place].load(Relaxed) == proof(base.mount, version, dir);
-        let ino = self.ring_to(device)?.follow(&Machine, base.ino, rest, is_bare);
-        Some(ino.map(|ino| Place { device, dir: Directory { ino, ..base }, name, from, prefix, base, rest }))
+        Some(Place { device, dir: base, name, from, prefix, base, rest, walked: None })
     }
 
-    /// For a place that the kernel has found, by a walk that began after the table of mounts had this `version`.
-    pub fn learn(
-        &self,
-        version: u64,
-        &Place { device, dir, from, prefix: parent, .. }: &Place,
-    ) -> Option<()> {
-        let shared = self.ring_to(device)?;
+    /// For a place that the kernel has found.
+    pub fn learn(&self, &Place { device, dir, from, prefix: parent, walked, .. }: &Place) -> Option<()> {
+        let (shared, version) = (self.ring_to(device)?, walked?);
         let mut ends = (0..=parent.len())
             .filter(|end| end.checked_sub(1).map_or(parent[0] != b'/', |at| parent[at] == b'/'));
         let on_mount = |end| {

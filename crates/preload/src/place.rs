@@ -14,6 +14,7 @@ use rustix::thread::{SecureComputingMode, secure_computing_mode};
 use shoal_ring::{Directory, Name};
 
 use crate::fd::Fd;
+use crate::line::Line;
 use crate::link::is_stranger;
 use crate::memory::{Path, digits};
 use crate::missing::bare_call;
@@ -31,6 +32,8 @@ pub struct Place<'a> {
     pub prefix: &'a [u8],
     pub base: Directory,
     pub rest: &'a [u8],
+    /// If the kernel has walked all the way: the version of the table of mounts from before that.
+    pub walked: Option<u64>,
 }
 
 pub fn borrow<'a>(fd: i32) -> BorrowedFd<'a> {
@@ -128,12 +131,17 @@ impl<'a> Place<'a> {
         {
             return followed;
         }
+        // Directories that other nodes are filling may be on the way.
+        let line = watching
+            .and_then(|(home, _)| Line::open(home.ring_to(home.base_of(from, (parent, name))?.device)?));
         let (device, dir) = directory_at(from, parent).filter(|(_, dir)| !is_stranger(dir.mount))?;
-        let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[] };
-        home()
-            .filter(|home| !parent.is_empty() && home.may_have_ring_to(device))
-            .inspect(|home| home.paths.note_walk(parent));
-        watching.and_then(|(home, version)| home.learn(version, &place));
+        drop(line);
+        let walked = watching.map(|(_, version)| version);
+        let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[], walked };
+        if let Some(home) = home().filter(|home| !parent.is_empty() && home.may_have_ring_to(device)) {
+            home.paths.note_walk(parent);
+            home.learn(&place);
+        }
         Some(place)
     }
 

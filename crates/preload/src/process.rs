@@ -87,11 +87,18 @@ pub fn make_home() -> Option<&'static Home> {
 }
 
 impl Home {
+    pub fn rings(&self) -> impl Iterator<Item = &'static Shared> {
+        // SAFETY: none is ever unmapped.
+        self.rings.iter().filter_map(|ring| unsafe { ring.load(Acquire).as_ref() })
+    }
+
     /// Whether any ring may have a lease.
     pub fn has_leases(&self) -> bool {
-        // SAFETY: none is ever unmapped.
-        let mut rings = self.rings.iter().filter_map(|ring| unsafe { ring.load(Acquire).as_ref() });
-        rings.any(|ring| ring.deadline.load(Relaxed) != 0 && ring.is_kept())
+        self.rings().any(|ring| ring.deadline.load(Relaxed) != 0 && ring.is_kept())
+    }
+
+    pub fn with_link<T>(&'static self, device: u64, work: impl FnOnce(&mut Link) -> T) -> Option<T> {
+        self.with(|process| process.link_to(device).map(|link| work(process.link(link))))
     }
 
     /// A call on another file system mustn't queue for the lock, whose holder may be waiting for a node.

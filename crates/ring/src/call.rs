@@ -87,7 +87,7 @@ pub struct Record<'a> {
 
 impl<'a> Call<'a> {
     /// The kind, the two numbers, the name and the data.
-    fn parts(&self) -> (u64, [u64; 2], &'a [u8], &'a [u8]) {
+    pub(crate) fn parts(&self) -> (u64, [u64; 2], &'a [u8], &'a [u8]) {
         match *self {
             Call::Create { lease, name, mode } => (1, [lease as u64, mode.into()], name, &[]),
             Call::Rename { lease, name } => (2, [lease as u64, 0], name, &[]),
@@ -97,6 +97,21 @@ impl<'a> Call<'a> {
             Call::Chown { uid, gid } => (6, [uid.into(), gid.into()], &[], &[]),
             Call::SetTimes { atime, mtime } => (7, [atime.encode(), mtime.encode()], &[], &[]),
         }
+    }
+
+    pub(crate) fn of_attributes(kind: u8, [first, second]: [u64; 2]) -> Option<Self> {
+        Some(match kind {
+            5 => Call::Chmod { mode: first as u16 },
+            6 => Call::Chown { uid: first as u32, gid: second as u32 },
+            7 => Call::SetTimes { atime: SetTime::decode(first), mtime: SetTime::decode(second) },
+            _ => return None,
+        })
+    }
+
+    /// Itself, if it changes only a mode, an owner or times.
+    pub fn on_attributes(&self) -> Option<Call<'static>> {
+        let (kind, numbers, ..) = self.parts();
+        Call::of_attributes(kind as u8, numbers)
     }
 
     pub fn words(&self) -> usize {
@@ -144,10 +159,7 @@ impl<'a> Record<'a> {
             2 if lease < LEASES => Call::Rename { lease, name },
             3 => Call::Write { offset: first, data },
             4 => Call::SetXattr { name, value: data },
-            5 => Call::Chmod { mode: first as u16 },
-            6 => Call::Chown { uid: first as u32, gid: second as u32 },
-            7 => Call::SetTimes { atime: SetTime::decode(first), mtime: SetTime::decode(second) },
-            _ => return None,
+            kind => Call::of_attributes(kind, [first, second])?,
         };
         (slot < FILES).then_some(Record { slot, time: time as i64, call })
     }

@@ -52,6 +52,14 @@ pub struct Maker {
     pub is_root: bool,
 }
 
+impl Maker {
+    /// The user and group that its `chown` gives to a file of its own, if that is surely allowed.
+    pub fn give(self, old: [u32; 2], new: [u32; 2]) -> Option<[u32; 2]> {
+        let [uid, gid] = [0, 1].map(|at| if new[at] == u32::MAX { old[at] } else { new[at] });
+        (self.is_root || uid == old[0] && [old[1], self.gid].contains(&gid)).then_some([uid, gid])
+    }
+}
+
 #[derive(Debug, Clone, Copy)]
 pub struct File {
     pub ino: u64,
@@ -127,10 +135,7 @@ impl File {
                 Cost::of_bytes(0)
             }
             Call::Chown { uid, gid } => {
-                let or_keep = |new, old| if new == u32::MAX { old } else { new };
-                let (uid, gid) = (or_keep(uid, self.uid), or_keep(gid, self.gid));
-                let may = self.maker.is_root || uid == self.uid && [self.gid, self.maker.gid].contains(&gid);
-                (self.uid, self.gid) = may.then_some((uid, gid))?;
+                [self.uid, self.gid] = self.maker.give([self.uid, self.gid], [uid, gid])?;
                 Cost::of_bytes(0)
             }
             Call::SetTimes { atime, mtime } => {

@@ -9,21 +9,23 @@
 //! node *shuts* that gate before it changes either, and opens it with a new value. So the node never waits
 //! for a program, and a program that was stopped half way through a call finds that it must check again.
 
+mod asks;
 mod call;
 mod file;
 mod shared;
 mod steps;
 mod writer;
 
+pub use crate::asks::{ASKS, Ask, AskSlot, Outcome, PROBE_PREFIX, Question, Stat, Wish};
 pub use crate::call::{Call, Record, SetTime};
 pub use crate::file::{Cost, File, Maker};
-pub use crate::shared::{Gate, HUGE_PAGE, LeaseSlot, Name, PAGE, Shared, Swap, Terms, Wish};
+pub use crate::shared::{Gate, HUGE_PAGE, LeaseSlot, Name, PAGE, Shared, Swap, Terms};
 pub use crate::steps::{STEPS, StepSlot};
-pub use crate::writer::{Clock, Directory, Refusal, Writer};
+pub use crate::writer::{Clock, Directory, Permit, Refusal, Writer};
 pub use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.
-pub const VERSION: u64 = 5;
+pub const VERSION: u64 = 6;
 
 /// The room for calls, in words of eight bytes. The node applies all that it holds under its mutex.
 pub const RING_WORDS: usize = 32 << 10;

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use shoal_format::limits::MAX_NAME;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS, STEPS, StepSlot};
+use crate::{ASKS, AskSlot, Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS, STEPS, StepSlot};
 
 /// With [`crate::MAX_TAKEN`] names in it, one vacant name in 400 seems to be taken.
 const FILTER_WORDS: usize = MAX_TAKEN / NAMES_IN_A_WORD;
@@ -59,8 +59,6 @@ pub struct Shared {
     pub inline_bytes: AtomicU64,
     /// For each slot, the last inode whose lease has ended.
     pub ended: [AtomicU64; FILES],
-    /// Each is a [`Wish`], or 0.
-    pub wishes: [AtomicU64; 4],
     /// The program's: a bit for each slot whose file it has open.
     pub open: AtomicU32,
     /// The node is pacing its writers, and will have credit again soon.
@@ -75,6 +73,9 @@ pub struct Shared {
     /// The program's: whether it has a use for steps, and a directory to which it lacks them.
     pub uses_paths: AtomicU32,
     pub wanted_path: AtomicU64,
+    /// The ring has had a lease in a directory that other nodes were using.
+    pub has_shared: AtomicU32,
+    pub asks: [AskSlot; ASKS],
     pub steps: [StepSlot; STEPS],
     places: [LeaseSlot; PLACES],
     pub words: [AtomicU64; RING_WORDS],
@@ -168,31 +169,6 @@ impl SharedCost {
 
     pub fn set(&self, Cost { files, bytes, sectors }: Cost) {
         self.0.iter().zip([files, bytes, sectors]).for_each(|(word, value)| word.store(value, Relaxed));
-    }
-}
-
-/// Asks for a lease along with the file that the program is about to make through the mount.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Wish(pub u64);
-
-impl Wish {
-    /// Serials are below this, and not 0.
-    pub const SERIALS: u32 = 1 << 24;
-
-    pub fn new(dir: u64, name: &[u8], slot: usize, serial: u32) -> Self {
-        Self(xxh3_64_with_seed(name, dir) << 32 | (slot as u64) << 24 | u64::from(serial))
-    }
-
-    pub fn is_for(self, dir: u64, name: &[u8]) -> bool {
-        self.serial() != 0 && self.0 >> 32 == Self::new(dir, name, 0, 0).0 >> 32
-    }
-
-    pub fn slot(self) -> usize {
-        (self.0 >> 24) as usize % LEASES
-    }
-
-    pub fn serial(self) -> u32 {
-        self.0 as u32 % Self::SERIALS
     }
 }
 

@@ -39,6 +39,15 @@ pub struct Directory {
 struct Luck {
     failures: u8,
     skips: u8,
+    /// The last of them to have had a permit, or a `mkdir` without one.
+    permit: (Directory, Option<Permit>),
+}
+
+/// One that the node has noted. It may have run out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Permit {
+    pub serial: u32,
+    pub makes_directories: bool,
 }
 
 pub struct Writer {
@@ -118,7 +127,7 @@ impl Writer {
         self.take(shared, lease, name);
         (self.files[slot], self.next_file) = (Some(file), slot + 1);
         let luck = self.luck_in(dir);
-        *luck = Luck { failures: luck.failures.saturating_sub(1), skips: 0 };
+        (luck.failures, luck.skips) = (luck.failures.saturating_sub(2), 0);
         Ok(slot)
     }
 
@@ -233,36 +242,58 @@ impl Writer {
         shared.open.fetch_and(!(1 << slot), SeqCst);
     }
 
-    /// For a file that is about to be made through the mount. The node may then lease the names around it.
-    pub fn wish(&mut self, shared: &Shared, (dir, name): (Directory, &[u8])) {
-        // One that is left from a try through another mount mustn't be taken for this one.
-        let stale = shared.wishes.iter().filter(|wish| Wish(wish.load(SeqCst)).is_for(dir.ino, name));
-        stale.for_each(|wish| wish.store(0, SeqCst));
+    /// For a file that couldn't be made here. Gives what to ask with, if the names around it are worth asking for.
+    pub fn wish(
+        &mut self,
+        shared: &Shared,
+        (dir, name): (Directory, &[u8]),
+    ) -> Option<(Wish, Option<Permit>)> {
         // A new lease would be no better, unless this one's filter has filled.
         let has_room = |(lease, _): (usize, _)| self.added[lease] < shared.lease(lease).room();
         if self.lease_on(shared, dir, name).is_ok_and(has_room) {
-            return;
+            return None;
         }
         let luck = self.luck_in(dir);
         if luck.skips > 0 {
-            return luck.skips -= 1;
+            luck.skips -= 1;
+            return None;
         }
-        *luck = Luck {
-            skips: (1 << (luck.failures / 2)) - 1,
-            failures: (luck.failures + 2).min(2 * MOST_FAILURES),
-        };
+        (luck.skips, luck.failures) = ((1 << luck.failures) - 1, (luck.failures + 1).min(MOST_FAILURES));
+        let permit = luck.permit.1.filter(|_| luck.permit.0 == dir);
+        Some((self.new_wish(shared, dir), permit))
+    }
 
+    /// The same for a new directory in `dir`. The first isn't worth its probes.
+    pub fn wish_beneath(&mut self, shared: &Shared, dir: Directory) -> Option<(Wish, Option<Permit>)> {
+        let (last, permit) = self.luck_in(dir).permit;
+        if last != dir {
+            self.luck_in(dir).permit = (dir, None);
+            return None;
+        }
+        Some((self.new_wish(shared, dir), permit.filter(|permit| permit.makes_directories)))
+    }
+
+    fn new_wish(&mut self, shared: &Shared, dir: Directory) -> Wish {
         let mut slots = (self.next_lease..).take(LEASES).map(|slot| slot % LEASES);
         let slot = slots.find(|slot| !self.is_running(shared, *slot)).unwrap_or(self.next_lease % LEASES);
-        self.last_serial = self.last_serial % (Wish::SERIALS - 1) + 1;
+        self.last_serial = self.last_serial.checked_add(1).unwrap_or(1);
         (self.leases[slot], self.added[slot], self.next_lease) = ((dir, self.last_serial), 0, slot + 1);
-        let wish = Wish::new(dir.ino, name, slot, self.last_serial);
-        shared.wishes[self.last_serial as usize % shared.wishes.len()].store(wish.0, SeqCst);
+        Wish { slot, serial: self.last_serial }
+    }
+
+    /// The permit holds in each of `dirs`, and the lease is on the last. Neither counts if leases were forgotten meanwhile.
+    pub fn note_permit(&mut self, wish: Wish, dirs: impl IntoIterator<Item = Directory>, permit: Permit) {
+        if self.leases[wish.slot].1 == wish.serial {
+            for dir in dirs {
+                (self.luck_in(dir).permit, self.leases[wish.slot].0) = ((dir, Some(permit)), dir);
+            }
+        }
     }
 
     /// For when what the kernel judged them by has changed, such as the umask.
     pub fn forget_leases(&mut self) {
         self.leases.fill(Default::default());
+        self.luck.iter_mut().for_each(|luck| luck.permit = Default::default());
     }
 
     fn luck_in(&mut self, dir: Directory) -> &mut Luck {

@@ -8,7 +8,9 @@ use futures::FutureExt;
 use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_node::{Applicant, Error, Existing, FileType, Rename, Result, Ring};
-use shoal_ring::{Call, Clock, Directory, FILES, File, Maker, Refusal, Shared, Wish, Writer};
+use shoal_ring::{
+    Ask, Call, Clock, Directory, FILES, File, Maker, Name, Outcome, Question, Refusal, Shared, Writer,
+};
 
 use crate::client::Client;
 use crate::model::{Answer, Facts, Op, Place};
@@ -79,19 +81,24 @@ impl Program {
         Ok(answer)
     }
 
-    /// For a call that has gone through the mount.
+    /// For a call that the ring hasn't taken, before or after it goes through the mount.
     pub async fn ask_for_lease(&mut self, op: &Op) {
         let Op::Create { at, kind: FileType::Regular, uid: 0, .. } = op else { return };
-        self.writer.wish(&self.shared, place(at));
-        let wishes = self.shared.wishes.iter().map(|wish| Wish(wish.swap(0, SeqCst)));
-        let Some(wish) = wishes.max_by_key(|wish| wish.serial()).filter(|wish| wish.serial() != 0) else {
-            return;
-        };
-        let applicant =
-            Applicant { maker: Maker { uid: 0, gid: 0, is_root: true }, groups: Vec::new(), umask: 0 };
-        if let Some(offer) = self.ring.offer(wish, at.0, at.1.as_bytes(), &applicant).await {
-            self.ring.confirm(offer);
-        }
+        let Some((wish, _)) = self.writer.wish(&self.shared, place(at)) else { return };
+        // Every other permit is taken for one that was won earlier.
+        let permit = wish.serial | 1;
+        self.probe(at.0, permit, false);
+        self.ask(at, Ask::Lease(permit, wish)).await;
+    }
+
+    /// As if the kernel had allowed one.
+    pub fn probe(&self, dir: Ino, serial: u32, is_directory: bool) {
+        let maker = Maker { uid: 0, gid: 0, is_root: true };
+        self.ring.permit(dir, serial, is_directory, Applicant { maker, groups: Vec::new(), umask: 0 });
+    }
+
+    pub async fn ask(&self, (Ino(dir), name): &Place, ask: Ask) -> Outcome {
+        self.ring.answer(Question { dir: *dir, name: Name::new(name.as_bytes()), ask }, drop).await
     }
 
     /// False if it wasn't opened through the ring.

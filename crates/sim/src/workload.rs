@@ -219,6 +219,8 @@ impl Worker {
     async fn call(&mut self, op: Op) -> Result<Answer> {
         self.calls += 1;
         let client = self.client.clone();
+        let early = self.program.as_mut().filter(|_| self.calls.is_multiple_of(2));
+        OptionFuture::from(early.map(|program| program.ask_for_lease(&op))).await;
         let answer = match self.try_ring(&op) {
             Some(outcome) => outcome?,
             None => {

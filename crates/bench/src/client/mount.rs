@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags};
+use rustix::fs::{self, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
 use shoal_format::limits::{MAX_TAG_VALUE, MAX_XATTR_NAMES};
@@ -46,11 +46,11 @@ impl Client for Mounted {
     }
 
     fn open_dir(&self, at: &OwnedFd, path: &[u8]) -> io::Result<OwnedFd> {
-        Ok(open(at, path, OFlags::DIRECTORY | OFlags::PATH)?.into())
+        Ok(crate::libc_calls::open(at, path, OFlags::DIRECTORY | OFlags::PATH)?.into())
     }
 
     fn make_dir(&self, at: &OwnedFd, path: &[u8]) -> io::Result<()> {
-        Ok(fs::mkdirat(at, path, Mode::from(0o755))?)
+        Ok(nix::sys::stat::mkdirat(at, path, nix::sys::stat::Mode::from_bits_retain(0o755))?)
     }
 
     fn create<'a>(
@@ -102,11 +102,16 @@ impl Client for Mounted {
     }
 
     fn replace_xattr(&self, at: &OwnedFd, path: &[u8], name: &CStr, value: &[u8]) -> io::Result<()> {
-        Ok(fs::fsetxattr(open(at, path, OFlags::RDONLY)?, name, value, XattrFlags::REPLACE)?)
+        crate::libc_calls::set_xattr_as(
+            &crate::libc_calls::open(at, path, OFlags::RDONLY)?,
+            name,
+            value,
+            XattrFlags::REPLACE,
+        )
     }
 
     fn remove(&self, at: &OwnedFd, path: &[u8]) -> io::Result<()> {
-        Ok(fs::unlinkat(at, path, AtFlags::empty())?)
+        Ok(nix::unistd::unlinkat(at, path, nix::unistd::UnlinkatFlags::NoRemoveDir)?)
     }
 
     fn read(&self, at: &OwnedFd, path: &[u8]) -> io::Result<(Vec<u8>, Vec<Tag>)> {

@@ -31,7 +31,10 @@ impl Mounted {
         self.node.note_caller(ino, asker.thread);
         self.before_passing(asker, ino).await?;
         let mut found = self.node.glance(ino).await;
-        if found.as_ref().is_ok_and(Attr::is_partial) && !outside::is_calling(asker.thread) {
+        if found.as_ref().is_ok_and(Attr::is_partial)
+            && !outside::is_calling(asker.thread)
+            && !self.rings.is_passing(asker)
+        {
             found = Box::pin(self.node.stat_busy(ino)).await;
         }
         self.resizers.outwait(self.node.env(), ino, asker.thread).await;

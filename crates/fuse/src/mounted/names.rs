@@ -239,15 +239,14 @@ impl Mounted {
     ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
+        self.rings.check_probe(asker, dir, name, &new)?;
         let maker = self.maker(asker, dir, &new).await;
         let made = self.node.create_as(&maker, dir, name, new).await;
         // The kernel's second try is its last. If it has the present mode as its lock is seen, that begins with no doubt.
         if maker.asks_for_set_gid.is_none() && matches!(made, Err(Error::Stale)) {
             Box::pin(self.show_mode_under_lock(dir)).await;
         }
-        let attr = made?;
-        self.rings.grant(asker, dir, name, &new).await;
-        Ok(attr)
+        made
     }
 
     pub async fn link(&self, asker: Asker, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {

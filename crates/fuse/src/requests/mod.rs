@@ -4,7 +4,7 @@
 //! another thread twice; one that must wait moves to the node's own threads (`parked`).
 
 mod hidden;
-mod parked;
+pub mod parked;
 mod table;
 mod terms;
 

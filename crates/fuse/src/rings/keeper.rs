@@ -10,16 +10,21 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{futex, gettid};
+use shoal_env::{Env, Lane};
 use shoal_node::{Node, Owner, Ring};
-use shoal_ring::Shared;
+use shoal_ring::{ASKS, Shared};
 
 use super::memory::Memory;
 use super::remounts::Remounts;
+use crate::credentials::Thread;
 use crate::owners::Asker;
+use crate::requests::parked::park;
+use crate::revoker::Revoker;
 
 /// A call that rings no bell waits this long to be applied, unless somebody looks.
 const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
@@ -31,17 +36,41 @@ pub struct Program {
     memory: Memory,
     process: Arc<OwnedFd>,
     is_dismissed: AtomicBool,
+    env: Env,
+    revoker: Revoker,
+    has_our_numbers: bool,
+    /// For each slot of asks, so that a program has only so many under way.
+    is_answering: [AtomicBool; ASKS],
 }
 
 impl Program {
     /// Sends the program its ring, and waits until it has mapped that.
-    pub fn new(node: &Node, pid: Pid, user: Owner, stream: &UnixStream) -> io::Result<Arc<Self>> {
+    pub fn new(
+        node: &Node,
+        revoker: &Revoker,
+        pid: Pid,
+        user: Owner,
+        stream: &UnixStream,
+    ) -> io::Result<Arc<Self>> {
         let (process, memory) =
             (Arc::new(pidfd_open(pid, PidfdFlags::empty())?), Memory::share(stream, user.uid)?);
         let watched = process.clone();
         let (ring, is_dismissed) =
             (node.add_ring(memory.clone(), move || has_exited(&watched)), AtomicBool::new(false));
-        Ok(Arc::new(Self { pid, user, ring, memory, process, is_dismissed }))
+        let (env, revoker, is_answering) = (node.env().clone(), revoker.clone(), Default::default());
+        let has_our_numbers = Thread(pid.as_raw_nonzero().get() as u32).has_our_numbers();
+        Ok(Arc::new(Self {
+            pid,
+            user,
+            ring,
+            memory,
+            process,
+            is_dismissed,
+            env,
+            revoker,
+            has_our_numbers,
+            is_answering,
+        }))
     }
 
     pub fn shared(&self) -> &Shared {
@@ -56,6 +85,39 @@ impl Program {
         asker.uid == self.user.uid && is_its() == 0 && !has_exited(&self.process)
     }
 
+    /// Whether a request is from a thread of its that holds a slot for asks.
+    pub fn is_on_a_line(&self, asker: Asker) -> bool {
+        let mut threads =
+            self.shared().asks.iter().map(|slot| slot.thread.load(SeqCst)).filter(|it| *it != 0);
+        let number =
+            || if self.has_our_numbers { Some(asker.thread) } else { Thread(asker.thread).own_number() };
+        threads.clone().next().is_some()
+            && self.is(asker)
+            && number().is_some_and(|number| threads.any(|thread| thread == number))
+    }
+
+    /// Answers at once those that need no waiting. Says whether there were any.
+    fn answer_asks(self: &Arc<Self>) -> bool {
+        let mut has_any = false;
+        for (at, slot) in self.shared().asks.iter().enumerate() {
+            let Some(question) = (!self.is_answering[at].load(SeqCst)).then(|| slot.take()).flatten() else {
+                continue;
+            };
+            self.is_answering[at].store(true, SeqCst);
+            let (program, env) = (self.clone(), self.env.clone());
+            let answering = async move {
+                let outcome = program.ring.answer(question, |dir| program.revoker.drop_attributes(dir)).await;
+                let slot = &program.shared().asks[at];
+                program.is_answering[at].store(false, SeqCst);
+                slot.answer(outcome);
+                let _ = futex::wake(&slot.state, futex::Flags::empty(), 1);
+            };
+            park(answering.boxed(), move |answering| env.spawn(Lane::Prompt, answering));
+            has_any = true;
+        }
+        has_any
+    }
+
     pub fn dismiss(&self) {
         self.is_dismissed.store(true, SeqCst);
         self.shared().bell.store(1, SeqCst);
@@ -63,7 +125,7 @@ impl Program {
     }
 
     /// Serves the ring until either of us has gone. Keepers take `turns`, so that one at most queues for the node's mutex.
-    pub fn keep(&self, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
+    pub fn keep(self: &Arc<Self>, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
         let (remounts, (stop, serving)) = (Remounts::of(self.pid)?, io::pipe()?);
         std::thread::scope(|scope| {
             let _serving = serving;
@@ -73,7 +135,7 @@ impl Program {
         })
     }
 
-    fn serve(&self, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
+    fn serve(self: &Arc<Self>, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
         let shared = self.shared();
         while_alive(&shared.keeper, || {
             // This tells the program that its ring is ready.
@@ -84,6 +146,7 @@ impl Program {
                     break;
                 }
                 let turn = turns.lock();
+                self.answer_asks();
                 self.ring.serve();
                 drop(turn);
                 // A program that is being paced looks again by itself.

@@ -1,7 +1,7 @@
-//! The rings of programs that run with the preloaded library: who gets one, and who gets a lease.
+//! The rings of programs that run with the preloaded library: who gets one, and who gets a permit.
 //!
 //! The library reads an attribute to learn of our socket, connects, and is sent its ring (`keeper`). Until the first
-//! one asks there is no socket and no thread. A lease is granted only along with a file that the kernel has let
+//! one asks there is no socket and no thread. A permit is given only for a probe that the kernel has let
 //! the same process make. What is then done with the ring is the node's business.
 
 pub mod blank;
@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use rustix::net::{AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType, shutdown};
 use rustix::process::Pid;
 use shoal_format::Ino;
-use shoal_node::{Applicant, FileType, New, Node, Owner};
-use shoal_ring::{Maker, VERSION, Wish};
+use shoal_node::{Applicant, Error, FileType, New, Node, Owner};
+use shoal_ring::{Maker, PROBE_PREFIX, VERSION};
 use tracing::debug;
 
 use self::door::Peer;
@@ -129,7 +129,7 @@ impl Rings {
     }
 
     fn keep(&self, pid: Pid, user: Owner, stream: UnixStream) -> io::Result<()> {
-        let program = Program::new(&self.node, pid, user, &stream)?;
+        let program = Program::new(&self.node, &self.revoker, pid, user, &stream)?;
         self.programs.lock().push(program.clone());
         let has_stopped = self.has_stopped.load(SeqCst);
         let outcome = if has_stopped { Ok(()) } else { program.keep(stream, &self.turns) };
@@ -145,31 +145,30 @@ impl Rings {
         self.programs.lock().iter().for_each(|program| program.dismiss());
     }
 
-    /// For a file that has just been made, before the kernel hears of that.
-    pub async fn grant(&self, asker: Asker, dir: Ino, name: &[u8], new: &New<'_>) {
-        let wished = |program: &Arc<Program>| {
-            let is_it =
-                |wish: u64| Wish(wish).is_for(dir.0, name) && program.is(asker) && program.user == new.owner;
-            let mut wishes = program.shared().wishes.iter();
-            let wish = wishes
-                .find_map(|wish| wish.fetch_update(SeqCst, SeqCst, |it| is_it(it).then_some(0)).ok())?;
-            Some((program.clone(), Wish(wish)))
-        };
-        let found =
-            self.programs.lock().iter().filter(|_| new.file_type == FileType::Regular).find_map(wished);
-        let Some((program, wish)) = found else { return };
+    /// Comes before anything is made. It fails for a probe, whose program then has its permit.
+    pub fn check_probe(&self, asker: Asker, dir: Ino, name: &[u8], new: &New) -> Result<(), Error> {
+        let Some(serial) = serial_of_probe(name) else { return Ok(()) };
+        let program = self.programs.lock().iter().find(|it| it.user == new.owner && it.is(asker)).cloned();
         // In a user namespace even root can't give a file to just anybody, so it is lent only what any user is.
         let maker =
             Maker { uid: new.owner.uid, gid: new.owner.gid, is_root: asker.is_root() && knows_all_users() };
-        let groups = if maker.is_root { Some(Vec::new()) } else { Thread(asker.thread).groups() };
-        let Some(applicant) = groups.map(|groups| Applicant { maker, groups, umask: new.umask }) else {
-            return;
-        };
-        if let Some(offer) = Box::pin(program.ring.offer(wish, dir, name, &applicant)).await {
-            self.revoker.drop_attributes(dir);
-            program.ring.confirm(offer);
+        if let (Some(program), FileType::Regular | FileType::Directory) = (program, new.file_type)
+            && let Some(groups) = if maker.is_root { Some(Vec::new()) } else { Thread(asker.thread).groups() }
+        {
+            let applicant = Applicant { maker, groups, umask: new.umask };
+            program.ring.permit(dir, serial, new.file_type == FileType::Directory, applicant);
         }
+        Err(Error::NameTooLong)
     }
+
+    /// Whether the library has said that this thread's call shows no attributes. A program that lies misleads only itself.
+    pub fn is_passing(&self, asker: Asker) -> bool {
+        self.programs.lock().iter().any(|program| program.is_on_a_line(asker))
+    }
+}
+
+fn serial_of_probe(name: &[u8]) -> Option<u32> {
+    u32::from_str_radix(str::from_utf8(name.strip_prefix(&PROBE_PREFIX)?).ok()?, 16).ok()
 }
 
 /// Nobody can send a descriptor there. `None` before Linux 6.16, which can't see to that (`door`).

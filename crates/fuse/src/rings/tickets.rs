@@ -21,7 +21,7 @@ pub fn is_ticket(dir: Ino) -> bool {
 }
 
 impl Rings {
-    /// `None` for any lookup that has nothing to do with tickets.
+    /// `None` for any lookup that has nothing to do with tickets or probes.
     pub fn look_up_ticket(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Result<Attr>> {
         let takes_tickets = !is_ticket(dir) || blank_of(dir.0) == dir.0;
         let number = name.strip_prefix(&TICKET_PREFIX).and_then(|digits| str::from_utf8(digits).ok());
@@ -30,7 +30,7 @@ impl Rings {
                 Some(Ok(Self::ticket(asker, Ino(ino | TICKET))))
             }
             _ if is_ticket(dir) && dir.0 & STAND_IN != 0 => Some(Err(Error::Stale)),
-            _ => is_ticket(dir).then_some(Err(Error::NotFound)),
+            _ => (is_ticket(dir) || super::serial_of_probe(name).is_some()).then_some(Err(Error::NotFound)),
         }
     }
 

@@ -1,9 +1,10 @@
-//! Leases a program the names around a file that it has just made in the ordinary way.
+//! Leases a program the names around a file that it is about to make.
 //!
-//! That file's making has fetched the locks, and shown that the kernel lets this program make files there. So a
-//! lease never waits for another node, and can't take part in a deadlock.
+//! The locks are fetched as they would be for that file, and the lease takes in no more than is then at hand. Once
+//! granted it holds nothing back, so it can't take part in a deadlock.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use shoal_env::Mark;
 use shoal_format::key::range;
@@ -12,16 +13,19 @@ use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_ring::{MAX_TAKEN, Maker, Name, Terms, Wish};
 
+use super::asks::{Permit, is_taken};
 use super::{NameLease, Ring};
 use crate::Caller;
-use crate::fs::{ACCESS_ACL, DEFAULT_ACL, File, SET_GID};
+use crate::fs::{ACCESS_ACL, DEFAULT_ACL, File, SET_GID, vacancy};
 use crate::txn::{Effect, Step, Txn};
 
 /// In a directory that can't be leased whole, the range goes this many names beyond the new one.
 const NAMES_AHEAD: usize = 256;
+/// A lease that was used so lately isn't given to another program. Two would otherwise trade it for each file.
+const IN_USE: Duration = Duration::from_millis(2);
 
 /// Who is to hold a lease.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Applicant {
     pub maker: Maker,
     /// The supplementary ones.
@@ -44,9 +48,13 @@ pub struct Offer(Wish);
 
 impl Ring {
     /// `None` if there is any doubt. The program then goes on using the mount.
-    pub async fn offer(&self, wish: Wish, dir: Ino, name: &[u8], applicant: &Applicant) -> Option<Offer> {
+    pub(super) async fn offer(&self, wish: Wish, dir: Ino, name: &[u8], permit: &Permit) -> Option<Offer> {
         let offering = self.node.core.transact(Effect::Reads, |txn| {
-            let Some((lease, taken)) = plan(txn, wish, dir, name, applicant)? else { return Ok(None) };
+            let others = txn.state.rings.all.iter().filter(|ring| ring.id != self.id);
+            if others.flat_map(|ring| ring.names.within(dir..=dir)).any(|it| txn.now - it.used < IN_USE) {
+                return Ok(None);
+            }
+            let Some((lease, taken)) = plan(txn, wish, dir, name, permit)? else { return Ok(None) };
             let state = &mut *txn.state;
             let Some(at) = state.rings.place_of(self.id) else { return Ok(None) };
             for (other, ring) in state.rings.all.iter_mut().enumerate() {
@@ -62,9 +70,8 @@ impl Ring {
                 return Ok(None);
             }
             let slot = ring.shared.lease(lease.slot);
-            // A shared directory is one of many that get a name now and then.
-            let room = if lease.is_joint { taken.len() + NAMES_AHEAD } else { MAX_TAKEN };
-            slot.offer(&lease.terms, room);
+            slot.offer(&lease.terms, lease.room);
+            ring.shared.has_shared.fetch_or(lease.is_joint.into(), SeqCst);
             taken.into_iter().for_each(|key| slot.take(&key.rest));
             if dir == Ino::ROOT {
                 slot.take(shoal_format::snapshot::DIRECTORY.as_bytes());
@@ -81,10 +88,9 @@ impl Ring {
     pub fn confirm(&self, Offer(wish): Offer) {
         self.with(|state, at| {
             let ring = &mut state.rings.all[at];
-            if let Some(lease) = ring.names.in_slot(wish.slot()).filter(|lease| lease.serial == wish.serial())
-            {
+            if let Some(lease) = ring.names.in_slot(wish.slot).filter(|lease| lease.serial == wish.serial) {
                 let dir = lease.keys.start.ino;
-                ring.shared.lease(wish.slot()).serial.store(wish.serial(), SeqCst);
+                ring.shared.lease(wish.slot).serial.store(wish.serial, SeqCst);
                 state.lend_steps(at, dir);
             }
         });
@@ -102,8 +108,18 @@ fn plan(
     wish: Wish,
     dir: Ino,
     name: &[u8],
-    applicant @ Applicant { maker, umask, .. }: &Applicant,
+    permit: &Permit,
 ) -> Step<Option<(NameLease, Vec<Key>)>> {
+    let applicant @ Applicant { maker, umask, .. } = &permit.applicant;
+    // A program that has made no file here yet may well be opening an old one.
+    let is_old = |txn: &mut Txn| match txn.state.items.get(&Key::entry(dir, name)) {
+        Ok(known) => Ok(known.is_some()),
+        Err(_) if permit.is_new(wish) => is_taken(txn, dir, name),
+        Err(_) => Ok(false),
+    };
+    if Name::is_valid(name) && !is_old(txn)? {
+        vacancy(txn, dir, name)?;
+    }
     if !Name::is_valid(name) || !borrow(txn, &range::body(dir), Intent::Stamp) {
         return Ok(None);
     }
@@ -119,22 +135,22 @@ fn plan(
     if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }
-    let Some((keys, taken)) = widest_range(txn, &parent, name)? else { return Ok(None) };
+    let Some((keys, taken, room)) = widest_range(txn, &parent, name)? else { return Ok(None) };
 
     let high = if keys.end.kind == Kind::Entry { &keys.end.rest[..] } else { &[] };
     let gid = if parent.mode & SET_GID != 0 { parent.gid } else { maker.gid };
     let (low, high) = (Name::new(&keys.start.rest), Name::new(high));
     let terms = Terms { dir: dir.0, low, high, maker: *maker, gid, umask: umask & 0o777 };
-    let (slot, serial, is_joint) = (wish.slot(), wish.serial(), parent.is_joint);
+    let (slot, serial, is_joint) = (wish.slot, wish.serial, parent.is_joint);
     Ok(Some((
         NameLease {
             slot,
             serial,
             terms,
-            applicant: applicant.clone(),
+            room,
             keys,
             is_joint,
-            began: txn.now,
+            began: permit.judged,
             used: txn.now,
             looks: 0,
         },
@@ -143,28 +159,30 @@ fn plan(
 }
 
 /// The whole directory if it is ours and not too large, and otherwise the names that follow `name`.
-fn widest_range(txn: &mut Txn, parent: &File, name: &[u8]) -> Step<Option<(KeyRange, Vec<Key>)>> {
+/// Then those that are taken, and how many its filter should hold.
+fn widest_range(txn: &mut Txn, parent: &File, name: &[u8]) -> Step<Option<(KeyRange, Vec<Key>, usize)>> {
     let names_in = |txn: &Txn, keys: &KeyRange, most| -> Step<Vec<Key>> {
         Ok(txn.scan(keys, most)?.into_iter().map(|(key, _)| key).collect())
     };
     let all = range::kind(parent.ino, Kind::Entry);
-    if !parent.is_joint && borrow(txn, &all, Intent::Write) {
+    if borrow(txn, &all, Intent::Write) {
         let taken = names_in(txn, &all, MAX_TAKEN)?;
         if taken.len() < MAX_TAKEN {
-            return Ok(Some((all, taken)));
+            return Ok(Some((all, taken, MAX_TAKEN)));
         }
     }
     let first = Key::entry(parent.ino, name);
-    let Some(end) = txn.state.locks.at(&first).map(|lock| lock.end.clone().min(all.end)) else {
-        return Ok(None);
-    };
-    let mut keys = first..end;
-    if range::is_single(&keys) || keys.end.rest.len() > MAX_NAME || !borrow(txn, &keys, Intent::Write) {
+    let Some(lock) = txn.state.locks.at(&first) else { return Ok(None) };
+    // A directory that we made, and that others have only visited, is still ours to fill.
+    let most = if lock.is_fresh && parent.is_joint { MAX_TAKEN / 2 } else { NAMES_AHEAD };
+    let mut keys = first..lock.end.clone().min(all.end);
+    if keys.end.rest.len() > MAX_NAME || !borrow(txn, &keys, Intent::Write) {
         return Ok(None);
     }
-    let mut taken = names_in(txn, &keys, NAMES_AHEAD)?;
-    if taken.len() == NAMES_AHEAD {
+    let mut taken = names_in(txn, &keys, most)?;
+    if taken.len() == most {
         keys.end = taken.pop().expect("there are many");
     }
-    Ok(Some((keys, taken)))
+    let room = taken.len() + if range::is_single(&keys) { 1 } else { most };
+    Ok(Some((keys, taken, room)))
 }

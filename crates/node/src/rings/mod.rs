@@ -12,6 +12,7 @@
 //!
 //! A ring that asks for what it wasn't lent is closed (`drain`).
 
+mod asks;
 mod credit;
 mod drain;
 mod grant;
@@ -27,18 +28,21 @@ use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_ring::{Cost, FILES, Gate, Shared};
 
-pub use self::grant::{Applicant, Offer};
+use self::asks::Permits;
+pub use self::grant::Applicant;
 use self::names::{Directories, EVERYWHERE, NameLease, Names, directories};
 use self::steps::Steps;
 use crate::Node;
 use crate::state::State;
 
-/// The kernel judges a program only as its lease begins, so none lasts longer than this.
+/// The kernel judges a program only for a permit, so neither that nor its leases last longer than this.
 const LONGEST_LEASE: Duration = Duration::from_secs(10);
 /// A lease on a directory that other nodes aren't writing ends when it has been unused for this long.
 const IDLE_LEASE: Duration = Duration::from_secs(1);
 /// Or when the kernel has had to ask for the directory's attributes this often since it was used.
 const MOST_LOOKS: u32 = 32;
+/// How often leases are checked for their age. One on a single name lasts no longer.
+const SWEEP: Duration = Duration::from_millis(100);
 
 type Memory = Box<dyn Deref<Target = Shared> + Send>;
 
@@ -68,6 +72,8 @@ struct Lessee {
     limit: Cost,
     /// Taken from the node's unused ones, for its next files.
     inos: Range<Ino>,
+    permits: Permits,
+    swept: Instant,
     names: Names,
     steps: Steps,
     files: [Option<Box<LeasedFile>>; FILES],
@@ -345,6 +351,8 @@ impl Node {
                 spent,
                 limit,
                 inos,
+                permits: Permits::new(),
+                swept: Instant::default(),
                 names,
                 steps: Steps::default(),
                 files,
@@ -362,24 +370,32 @@ impl Ring {
         change(state, at)
     }
 
+    /// For what its program has no part in. The ring stays open.
+    fn peek<T>(&self, look: impl FnOnce(&mut Lessee) -> T) -> T {
+        self.node.core.with(|State { rings, .. }| {
+            let at = rings.place_of(self.id).expect("it stays until its handle is dropped");
+            look(&mut rings.all[at])
+        })
+    }
+
     /// Applies its calls, and renews its credit and its deadline. For when its bell rings, and a few times a second.
     pub fn serve(&self) {
-        let is_idle = |ring: &Lessee| !ring.is_open && !ring.files.iter().flatten().any(|file| file.is_open);
-        if self
-            .node
-            .core
-            .with(|state| state.rings.place_of(self.id).is_some_and(|at| is_idle(&state.rings.all[at])))
-        {
+        if self.peek(|ring| !ring.is_open && !ring.files.iter().flatten().any(|file| file.is_open)) {
             return;
         }
         self.with(|state, at| {
             let now = state.env.now();
             state.count_opens(at);
-            state.rings.all[at].end_names(EVERYWHERE, |lease| {
-                now - lease.began > LONGEST_LEASE || !lease.is_joint && now - lease.used > IDLE_LEASE
-            });
             let ring = &mut state.rings.all[at];
-            ring.steps.end(&ring.shared, EVERYWHERE, |_, judged| now - judged > LONGEST_LEASE);
+            if now - ring.swept >= SWEEP {
+                ring.swept = now;
+                ring.end_names(EVERYWHERE, |lease| {
+                    now - lease.began > LONGEST_LEASE
+                        || !lease.is_joint && now - lease.used > IDLE_LEASE
+                        || range::is_single(&lease.keys) && now - lease.used > SWEEP
+                });
+                ring.steps.end(&ring.shared, EVERYWHERE, |_, judged| now - judged > LONGEST_LEASE);
+            }
             let wanted = ring.shared.wanted_path.swap(0, SeqCst);
             state.lend_steps(at, Ino(wanted));
         });
@@ -388,6 +404,7 @@ impl Ring {
     /// Its program's next calls go through the mount, where the kernel judges them.
     pub fn end_leases(&self) {
         self.with(|state, at| {
+            state.rings.all[at].permits.clear();
             state.rings.all[at].end_names(EVERYWHERE, |_| true);
             state.rings.all[at].end_files(|_| true);
         });

@@ -8,8 +8,6 @@ use shoal_format::key::range;
 use shoal_format::{Ino, KeyRange};
 use shoal_ring::Terms;
 
-use super::Applicant;
-
 pub type Directories = RangeInclusive<Ino>;
 
 pub const EVERYWHERE: Directories = Ino(0)..=Ino(u64::MAX);
@@ -26,7 +24,8 @@ pub struct NameLease {
     pub slot: usize,
     pub serial: u32,
     pub terms: Terms,
-    pub applicant: Applicant,
+    /// How many names its filter is meant for.
+    pub room: usize,
     pub keys: KeyRange,
     pub is_joint: bool,
     pub began: Instant,

@@ -1,4 +1,4 @@
-//! Lends a program the steps that lead to a directory whose names it has leased (`shoal_ring::StepSlot`).
+//! Lends a program the steps that lead to a directory for which it has a permit (`shoal_ring::StepSlot`).
 //!
 //! A directory's inode has its parent and its name. So a step rests only on the locks of its two directories' bodies.
 
@@ -22,8 +22,8 @@ const DEEPEST: usize = 512;
 
 #[derive(Default)]
 pub struct Steps {
-    /// Each with its two directories, and when the kernel judged the program.
-    by_place: BTreeMap<usize, ([Ino; 2], Instant)>,
+    /// Each with its two directories, when the kernel judged the program, and the serial at which it was last lent.
+    by_place: BTreeMap<usize, ([Ino; 2], Instant, u64)>,
     by_directory: BTreeSet<(Ino, usize)>,
     last_serial: u64,
 }
@@ -39,23 +39,29 @@ impl Steps {
         let within = self.by_directory.range(places(dirs)).copied();
         for (_, place) in Vec::from_iter(within.filter(|(dir, place)| is_over(*dir, self.by_place[place].1)))
         {
-            shared.steps[place].empty();
-            for dir in self.by_place.remove(&place).into_iter().flat_map(|(both, _)| both) {
-                self.by_directory.remove(&(dir, place));
-            }
+            self.remove(shared, place);
+        }
+    }
+
+    fn remove(&mut self, shared: &Shared, place: usize) {
+        shared.steps[place].empty();
+        for dir in self.by_place.remove(&place).into_iter().flat_map(|(both, ..)| both) {
+            self.by_directory.remove(&(dir, place));
         }
     }
 
     fn add(&mut self, shared: &Shared, child: &File, judged: Instant) {
         let (both, places) = ([child.parent, child.ino], || StepSlot::places(child.parent.0, &child.name));
-        let is_it = |place: &usize| self.by_place.get(place).is_some_and(|(theirs, _)| *theirs == both);
-        if let Some(place) = places().find(is_it) {
-            self.by_place.entry(place).and_modify(|(_, time)| *time = judged.max(*time));
-        } else if let Some(place) = places().find(|place| !self.by_place.contains_key(place)) {
-            self.by_place.insert(place, (both, judged));
+        let is_it = |place: &usize| self.by_place.get(place).is_some_and(|(theirs, ..)| *theirs == both);
+        let (found, serial) = (places().find(is_it), self.last_serial + 1);
+        self.last_serial = serial;
+        if let Some(place) = found {
+            self.by_place.entry(place).and_modify(|step| *step = (both, judged.max(step.1), serial));
+        } else if let Some(place) = places().min_by_key(|place| self.by_place.get(place).map(|step| step.2)) {
+            self.remove(shared, place);
+            self.by_place.insert(place, (both, judged, serial));
             self.by_directory.extend(both.map(|dir| (dir, place)));
-            self.last_serial += 1;
-            shared.steps[place].fill(self.last_serial, (child.parent.0, &child.name), child.ino.0);
+            shared.steps[place].fill(serial, (child.parent.0, &child.name), child.ino.0);
         }
     }
 }
@@ -64,9 +70,9 @@ impl State {
     /// Climbs from `dir` for as long as all is at hand, and the program may search there. The rings must be shut.
     pub(super) fn lend_steps(&mut self, at: usize, dir: Ino) {
         let ring = &self.rings.all[at];
-        let lease = ring.names.within(dir..=dir).next().filter(|_| ring.shared.uses_paths.load(Relaxed) != 0);
-        let (Some(lease), Some(core)) = (lease, self.core.upgrade()) else { return };
-        let (applicant, judged) = (lease.applicant.clone(), lease.began);
+        let permit = ring.permits.get(&dir).filter(|_| ring.shared.uses_paths.load(Relaxed) != 0);
+        let (Some(permit), Some(core)) = (permit, self.core.upgrade()) else { return };
+        let (applicant, judged) = (permit.applicant.clone(), permit.judged);
         let _ = self.transact_leased(&core, dir, self.env.wall_time(), |txn| {
             let mut below = None::<File>;
             for _ in 0..DEEPEST {

@@ -86,7 +86,7 @@ impl Promises {
         self.cache.is_some()
     }
 
-    pub(super) fn has(&self, ino: Ino) -> bool {
+    pub fn has(&self, ino: Ino) -> bool {
         ino == Ino::ROOT || self.handed.has(ino)
     }
 

@@ -1,0 +1,77 @@
+//! A *line*: one thread's slot for asks in a ring. It is held without the process's lock, so other threads go on meanwhile.
+//!
+//! It also tells the node that this thread wants no attributes. Linux asks for a directory's in the same way for `stat` and for
+//! a check of permissions, and the times of one that other nodes are filling take a message to each of them. So no handler may
+//! run while a line is open, and signals are blocked. Those that would just end or stop the process still do.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::thread::{futex, gettid};
+use rustix::time::Timespec;
+use shoal_ring::{Ask, AskSlot, Name, Outcome, Question, Shared};
+
+use crate::link::ring_bell;
+use crate::memory::signal_mask;
+use crate::missing::bare_call;
+
+/// How soon a waiter notices that its node has died.
+const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+
+pub struct Line {
+    shared: &'static Shared,
+    slot: &'static AskSlot,
+    mask: u64,
+}
+
+fn has_handler(signal: i32) -> bool {
+    let mut action = [1usize; 4];
+    bare_call(libc::SYS_rt_sigaction, [signal as usize, 0, (&raw mut action).expose_provenance(), 8, 0, 0]);
+    action[0] != libc::SIG_DFL
+}
+
+fn restore(mask: u64) {
+    signal_mask(libc::SIG_SETMASK, (&raw const mask).expose_provenance(), 0);
+}
+
+impl Line {
+    /// `None` if other threads have them all.
+    pub fn open(shared: &'static Shared) -> Option<Self> {
+        use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+        let fatal = [SIGHUP, SIGINT, SIGQUIT, SIGALRM, SIGTERM].into_iter().filter(|it| !has_handler(*it));
+        let (blocked, mut mask) = (fatal.fold(u64::MAX, |all, signal| all & !(1 << (signal - 1))), 0u64);
+        signal_mask(
+            libc::SIG_BLOCK,
+            (&raw const blocked).expose_provenance(),
+            (&raw mut mask).expose_provenance(),
+        );
+        let thread = gettid().as_raw_nonzero().get() as u32;
+        let slot =
+            shared.asks.iter().find(|slot| slot.thread.compare_exchange(0, thread, SeqCst, SeqCst).is_ok());
+        if slot.is_none() {
+            restore(mask);
+        }
+        slot.map(|slot| Self { shared, slot, mask })
+    }
+
+    /// It waits as long as a call on the mount would.
+    #[inline(never)]
+    pub fn ask(&self, dir: u64, name: &[u8], ask: Ask) -> Outcome {
+        self.slot.post(&Question { dir, name: Name::new(name), ask });
+        ring_bell(self.shared);
+        loop {
+            let is_kept = self.shared.is_kept();
+            match self.slot.outcome() {
+                Ok(outcome) => return outcome,
+                Err(_) if !is_kept => return Outcome::Refused,
+                Err(state) => _ = futex::wait(&self.slot.state, futex::Flags::empty(), state, Some(&NAP)),
+            }
+        }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.slot.thread.store(0, SeqCst);
+        restore(self.mask);
+    }
+}

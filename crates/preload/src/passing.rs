@@ -1,0 +1,62 @@
+//! Calls that the mount must answer, and that show no attributes. On a node that shares directories with other writers
+//! we make them ourselves, on a [`Line`]. The kernel's checks on the way then cost no message to those writers.
+
+use std::ffi::c_long;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, openat};
+
+use crate::descriptors::out_of_the_way;
+use crate::entry::{Answer, Args};
+use crate::fd::Fd;
+use crate::line::Line;
+use crate::memory::{self, Path};
+use crate::missing;
+use crate::place::{borrow, identify, path_of, split};
+use crate::process::{home, is_off};
+
+/// Those that mean the same when a file is opened again through `/proc`, and that change nothing.
+const REOPENED: OFlags = OFlags::RWMODE
+    .union(OFlags::CLOEXEC)
+    .union(OFlags::NOCTTY)
+    .union(OFlags::NONBLOCK)
+    .union(OFlags::LARGEFILE);
+
+/// With the mount's device.
+#[inline(never)]
+fn line_for(from: usize, path: usize) -> Option<(Line, u64)> {
+    let home = home().filter(|home| !is_off() && home.rings().any(|it| it.has_shared.load(Relaxed) != 0))?;
+    let base = home.base_of(from as i32, split(memory::string(path)?))?;
+    Some((Line::open(home.ring_to(base.device)?)?, base.device))
+}
+
+/// For a call that never waits for another program.
+pub fn call(from: usize, path: usize, number: c_long, args: Args) -> Answer {
+    line_for(from, path).map(|_line| missing::call(number, args))
+}
+
+/// Opening a FIFO or a leased file can wait for ever. So only the path is followed on the line.
+#[inline(never)]
+pub fn open(from: usize, path: usize, flags: usize) -> Answer {
+    let how = OFlags::from_bits_retain(flags as u32);
+    if how.contains(OFlags::PATH) {
+        return call(from, path, libc::SYS_openat, [from, path, flags, 0, 0, 0]);
+    }
+    let found = REOPENED.contains(how).then(|| find_file(from, path))??;
+    let opened = openat(CWD, path_of(found.number(), b"")?.get(), how, Mode::empty()).map(Fd::new);
+    match opened {
+        Ok(fd) => Some(fd.into_number() as isize),
+        Err(error) => (error == rustix::io::Errno::INTR).then(|| crate::entry::fail(error)),
+    }
+}
+
+#[inline(never)]
+fn find_file(from: usize, path: usize) -> Option<Fd> {
+    let (_line, device) = line_for(from, path)?;
+    let (from, path) = (borrow(from as i32), Path::of(&[memory::string(path)?])?);
+    let found = openat(from, path.get(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).map(Fd::new).ok()?;
+    identify(found.as_fd(), c"", AtFlags::empty())
+        .filter(|it| (it.0, it.2) == (device, FileType::RegularFile))?;
+    out_of_the_way(&found)
+}
