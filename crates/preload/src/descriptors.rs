@@ -65,16 +65,20 @@ impl Process {
         onto: Option<i32>,
         open: impl FnOnce(&mut Link) -> Option<usize>,
     ) -> Option<i32> {
-        let anchor = out_of_the_way(&place.open_base()?)?;
-        let (new, blank) = self.open_blank((&anchor, place.base), flags)?;
+        let (anchor, opened) = match self.kept.anchor_of(place.base) {
+            Some(&mut Some((kept, _))) => (kept, None),
+            _ => out_of_the_way(&place.open_base()?).map(|opened| (opened.number(), Some(opened)))?,
+        };
+        let (new, blank) = self.open_blank((anchor, place.base), flags)?;
         // The C library writes to the standard descriptors without passing us.
         let fd = Some(onto.unwrap_or(new.number())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
-        for number in [fd, anchor.number()] {
+        for number in [fd].into_iter().chain(opened.as_ref().map(Fd::number)) {
             // The program has closed it unseen, so it is no longer that descriptor's to close.
             if let Some(at) = self.index_of(number) {
-                self.forget(at).filter(|old| old.anchor != anchor.number()).inspect(Descriptor::close_anchor);
+                self.forget(at).filter(|old| old.anchor != anchor).inspect(Descriptor::close_anchor);
             }
         }
+        (opened.is_some() || self.kept.anchor_of(place.base).is_some()).then_some(())?;
         let free = self.descriptors.iter().position(Option::is_none)?;
         self.ways[free] = Path::of(&[place.rest])?;
         if onto.is_some() {
@@ -88,7 +92,9 @@ impl Process {
             self.show_readers(link);
             return None;
         };
-        let anchor = anchor.into_number();
+        if opened.map(Fd::into_number).is_none() {
+            self.kept.anchor_of(place.base).and_then(Option::take);
+        }
         self.descriptors[free] =
             Some(Descriptor { fd, link, slot, flags, offset: 0, blank, base: place.base, anchor });
         [fd, anchor].iter().for_each(|fd| self.home.is_placeholder[*fd as usize].store(true, SeqCst));
@@ -304,7 +310,9 @@ pub fn close(fd: usize) -> Answer {
         let link = process.link(link);
         let is_mounts = matches!(link.writer.confirm(link.shared, &Machine, slot), Err(Refusal::Mount));
         let swapped = if is_mounts { process.make_real(at) } else { Ok(()) };
-        process.remove(at);
+        if let Some(old) = process.forget(at).filter(|old| old.anchor != old.fd) {
+            process.retire_anchor((old.anchor, old.base));
+        }
         let lost =
             swapped.err().filter(|why| [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO].contains(why))?;
         // SAFETY: the program is closing it, and a `close` that fails frees the number too.

@@ -1,7 +1,8 @@
-//! The two descriptors that a process keeps while it makes one file after another.
+//! The descriptors that a process keeps while it makes one file after another.
 //!
 //! - **A blank,** of which placeholders are copies. To open one takes two requests. It keeps its mount busy.
 //! - **Its table of mounts,** which tells when something may have been mounted on a path (`paths`).
+//! - **The anchors** of its last few directories, for the next files there (`descriptors`).
 
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::SeqCst;
@@ -25,6 +26,20 @@ pub struct Kept {
     made: u32,
     blank: Option<(i32, Directory)>,
     mounts: Option<(i32, Directory)>,
+    /// The latest first.
+    anchors: [Option<(i32, Directory)>; 4],
+}
+
+impl Kept {
+    fn all(&self) -> impl Iterator<Item = (i32, Directory)> {
+        [self.blank, self.mounts].into_iter().chain(self.anchors).flatten()
+    }
+
+    /// The program may have closed it unseen, as it may any anchor.
+    pub fn anchor_of(&mut self, dir: Directory) -> Option<&mut Option<(i32, Directory)>> {
+        self.blank.filter(|(_, blank)| blank.mount == dir.mount)?;
+        self.anchors.iter_mut().find(|anchor| anchor.is_some_and(|it| it.1 == dir))
+    }
 }
 
 impl Process {
@@ -38,7 +53,7 @@ impl Process {
     }
 
     /// A descriptor of some blank on the mount of `dir`, with the lowest free number.
-    pub fn open_blank(&mut self, (anchor, dir): (&Fd, Directory), flags: OFlags) -> Option<(Fd, Directory)> {
+    pub fn open_blank(&mut self, (anchor, dir): (i32, Directory), flags: OFlags) -> Option<(Fd, Directory)> {
         if let Some((kept, blank)) = self.kept.blank.filter(|(_, blank)| blank.mount == dir.mount) {
             let closes = flags.contains(OFlags::CLOEXEC);
             let copy = if closes { fcntl_dupfd_cloexec(borrow(kept), 0) } else { dup(borrow(kept)) };
@@ -51,7 +66,8 @@ impl Process {
             self.close_kept();
         }
         let how = OFlags::PATH | flags & OFlags::CLOEXEC;
-        let new = openat(anchor, Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;
+        let new =
+            openat(borrow(anchor), Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;
         self.kept.blank = self.kept.mounts.and_then(|_| self.keep(&new));
         Some((new, Directory { ino: blank_of(dir.ino), ..dir }))
     }
@@ -65,20 +81,31 @@ impl Process {
 
     /// For a number that the program is about to use.
     pub fn give_way(&mut self, fd: i32) {
-        if [self.kept.blank, self.kept.mounts].iter().flatten().any(|(kept, _)| *kept == fd) {
+        if self.kept.all().any(|(kept, _)| kept == fd) {
             self.close_kept();
         }
     }
 
     pub fn close_kept(&mut self) {
         self.home.paths.watch(None);
-        let Kept { blank, mounts, .. } = std::mem::take(&mut self.kept);
-        for (fd, what) in [blank, mounts].into_iter().flatten() {
-            self.home.is_placeholder[fd as usize].store(false, SeqCst);
-            if leads_to(fd, what) {
-                // SAFETY: it is ours, and has been forgotten.
-                unsafe { rustix::io::close(fd) }
-            }
+        std::mem::take(&mut self.kept).all().for_each(|kept| self.close_own(kept));
+    }
+
+    /// For the anchor of a placeholder that has gone.
+    pub fn retire_anchor(&mut self, anchor: (i32, Directory)) {
+        let mut spare = Some(anchor);
+        if self.kept.blank.is_some() {
+            self.home.is_placeholder[anchor.0 as usize].store(true, SeqCst);
+            spare = self.kept.anchors.iter_mut().try_fold(anchor, |newer, place| place.replace(newer));
+        }
+        spare.into_iter().for_each(|anchor| self.close_own(anchor));
+    }
+
+    fn close_own(&self, (fd, what): (i32, Directory)) {
+        self.home.is_placeholder[fd as usize].store(false, SeqCst);
+        if leads_to(fd, what) {
+            // SAFETY: it is ours, and has been forgotten.
+            unsafe { rustix::io::close(fd) }
         }
     }
 }
