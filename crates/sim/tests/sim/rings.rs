@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rand::RngExt;
 use shoal_env::Mark;
-use shoal_ring::{Call, FILES, RING_WORDS, Record, SetTime};
+use shoal_ring::{Ask, Call, FILES, Outcome, RING_WORDS, Record, SetTime, Wish};
 use shoal_sim::model::{Answer, Op};
 use shoal_sim::{Program, RING_SEEDS, run};
 
@@ -95,6 +95,25 @@ fn a_node_that_is_fenced_with_nothing_in_a_ring_joins_again_without_its_leases()
         assert_eq!(node.process.count(Mark::Rejoined), 1);
         assert!((0..shoal_ring::LEASES).all(|slot| program.shared.lease(slot).serial.load(SeqCst) == 0));
         assert_eq!(program.call(new_file(dir, "taken")).await, Err(Error::Exists));
+    });
+}
+
+#[test]
+fn a_ring_is_answered_only_as_far_as_the_kernel_has_lately_allowed() {
+    play(0..3, small(), async |cluster, [node, other]| {
+        let (program, dir) =
+            (Program::new(&node), other.create(Ino::ROOT, "dir", FileType::Directory).await.unwrap());
+        let (at, wish) = ((dir, "new".into()), Wish { slot: 0, serial: 1 });
+        let (lease, chmod) = (Ask::Lease(7, wish), Ask::Change(Call::Chmod { mode: 0 }));
+        assert_eq!(program.ask(&at, lease).await, Outcome::NoPermit);
+        assert_eq!(program.ask(&at, Ask::Stat).await, Outcome::Refused);
+        program.probe(dir, 7, false);
+        for ask in [Ask::Lease(8, wish), Ask::Mkdir(7, wish, 0o755), chmod, Ask::RemoveDefaultAcl] {
+            assert_eq!(program.ask(&at, ask).await, Outcome::NoPermit, "{ask:?}");
+        }
+        assert!(matches!(program.ask(&at, lease).await, Outcome::Done(_)));
+        cluster.world.sleep(11 * SECOND).await;
+        assert_eq!(program.ask(&at, lease).await, Outcome::NoPermit);
     });
 }
 

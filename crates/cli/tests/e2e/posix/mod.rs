@@ -22,7 +22,7 @@ fn run(module: &str, function: &str, flags: &str) {
     let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
-    let under = if matches!(module, "preload" | "ring_races") { "shoal run --" } else { "" };
+    let under = if matches!(module, "asks" | "preload" | "ring_races") { "shoal run --" } else { "" };
     let script =
         format!("PYTHONPATH='{scripts}' {under} python3 -Buc 'import {module}; {module}.{function}()'");
     print!("{}", cluster.ok(&format!("chmod 755 .; trap 'cat output' EXIT; {script} &> output")));
@@ -301,6 +301,12 @@ scenarios! {
     shuffle {
         many_mounts_act_as_one_local_directory: "--nodes 3",
         eight_nodes_shuffle_a_few_directories: "--nodes 8",
+    }
+    asks {
+        random_calls_on_directories_give_what_local_ones_do: "--nodes 2 --servers 1",
+        new_directories_take_one_wait_each_and_their_first_files_none: "--nodes 2 --servers 1",
+        a_shared_directory_takes_any_name_and_keeps_exact_times: "--nodes 2 --servers 1",
+        a_sandbox_that_forbids_directories_gets_none: "--nodes 2 --servers 1",
     }
     preload {
         random_calls_give_what_a_local_directory_does: "--nodes 2 --servers 1",
