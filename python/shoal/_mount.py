@@ -280,6 +280,11 @@ class Mount(Volume[Path]):
         top = self._hold()
         return _native.Index(Path(top.link))
 
+    def _index_at(self, path: AnyPath) -> tuple[_native.Index, int]:
+        inode = self._directory(path)
+        with self._at(path) as place:
+            return _native.Index(Path(place)), inode
+
     def _directory(self, path: AnyPath) -> int:
         with self._at(path) as place:
             found = os.stat(os.path.join(place, ""))

@@ -38,6 +38,16 @@ class Snapshot(NamedTuple):
     held_bytes: int
 
 
+class Usage(NamedTuple):
+    """How much a directory holds."""
+
+    #: Everything but directories, each once however many names it has.
+    files: int = 0
+    directories: int = 0
+    #: The sizes of those files.
+    bytes: int = 0
+
+
 class Volume(ABC, Generic[P]):
     """A `Mount` or a `Node`. Paths start at a Mount's directory, or at the volume's root. Threads may share one.
 
@@ -149,6 +159,15 @@ class Volume(ABC, Generic[P]):
     def remove(self, path: AnyPath) -> None:
         """Deletes a file."""
 
+    def du(self, path: AnyPath = ".") -> Usage:
+        """What `find` would count from a directory, which itself is counted too."""
+        return Usage(*map(sum, zip(*self.du_by_user(path).values(), strict=True)))
+
+    def du_by_user(self, path: AnyPath = ".") -> dict[int, Usage]:
+        """The same, by the owner's number."""
+        by_user = _native.du(*self._index_at(path))
+        return {uid: Usage(*fields) for uid, fields in by_user.items()}
+
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""
         _native.create_snapshot(self._index(), name)
@@ -181,6 +200,10 @@ class Volume(ABC, Generic[P]):
 
     def _under(self, path: AnyPath | None) -> int | None:
         return None if path is None else self._directory(path)
+
+    def _index_at(self, path: AnyPath) -> tuple[Index, int]:
+        """Whom to ask about a directory, and its inode number."""
+        return self._index(), self._directory(path)
 
     def _write_all(self, files: Files, skip_existing: bool) -> int:
         written = 0

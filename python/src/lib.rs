@@ -14,6 +14,7 @@ mod library;
 mod search;
 mod snapshots;
 mod text;
+mod totals;
 mod wait;
 
 /// For this module alone. The C library's took a fifth of an ingest's time.
@@ -31,6 +32,7 @@ mod _native {
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
+        totals::du,
     };
 
     #[pymodule_export]

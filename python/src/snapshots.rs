@@ -13,7 +13,7 @@ use crate::search::{Index, Way, path_to};
 use crate::wait::{finish, receive};
 
 /// A mount's `ioctl` can't be interrupted, so it gets a thread of its own.
-fn ask<T: Send + 'static, F: Future<Output = shoal_node::Result<T>> + Send + 'static>(
+pub fn ask<T: Send + 'static, F: Future<Output = shoal_node::Result<T>> + Send + 'static>(
     index: &Bound<Index>,
     of_mount: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     of_node: impl FnOnce(Node) -> F,

@@ -47,6 +47,7 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
         }
 
         let Some(inode) = file.finish(subject.state.accounts.next_ino, tally) else { continue };
+        tally.totals.sums.add_inode(ino, inode);
         rootless &= ino != Ino::ROOT;
         if tally.is_first_pass() && inode.is_dir() && inode.nlink > 0 {
             ancestry.check(subject, ino, inode.parent, &mut tally.problems).await?;

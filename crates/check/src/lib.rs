@@ -24,6 +24,7 @@ mod snapshots;
 mod space;
 mod state;
 mod tally;
+mod totals;
 mod walk;
 
 use std::sync::Arc;
@@ -139,6 +140,7 @@ async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Re
     let first = subject.pass(Balance::sums(&catalog.ledgers)).await?;
     problems.absorb(first.problems);
     state::compare(&subject.state, &first.totals, &mut problems);
+    totals::compare(&subject.state, &first.totals.sums, &mut problems);
 
     if let Some(suspects) = first.balance.suspects(subject.limits.naming_bytes) {
         let second = subject.pass(suspects).await?.balance;

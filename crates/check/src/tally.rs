@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use shoal_format::totals::Sums;
 use shoal_format::{CommitNo, Extent, Ledger};
 
 use crate::balance::{Balance, Fact};
@@ -26,6 +27,7 @@ pub struct Totals {
     pub main_tree_bytes: u64,
     pub data_bytes: u64,
     pub items: Ledger,
+    pub sums: Sums,
     /// The entries of each sorted file, by its first commit and whether they are still in its inputs.
     pub entries: BTreeMap<(CommitNo, bool), Ledger>,
 }
@@ -64,6 +66,7 @@ impl Tally {
         ours.main_tree_bytes += theirs.main_tree_bytes;
         ours.data_bytes += theirs.data_bytes;
         ours.items += theirs.items;
+        ours.sums.add_all(&theirs.sums);
         theirs.entries.into_iter().for_each(|(of, ledger)| *ours.entries.entry(of).or_default() += ledger);
     }
 }

@@ -9,6 +9,7 @@ mod check;
 mod claim;
 mod compact;
 mod daemon;
+mod du;
 mod fstab;
 mod give_up;
 mod local;
@@ -91,6 +92,8 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
+    /// Count the files, directories and bytes beneath a directory
+    Du(du::Du),
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -155,6 +158,7 @@ impl Command {
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Du(du) => du.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),

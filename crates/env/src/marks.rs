@@ -127,6 +127,10 @@ pub enum Mark {
     IndexFrozen,
     IndexRebuilt,
     FreeTreeRebuilt,
+    /// The leader counted the inodes, to make the totals exact.
+    Recounted,
+    /// The totals didn't tell how much a directory holds.
+    CountedByWalk,
     SnapshotMade,
     /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
     SnapshotBytesHeld,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::totals::Totals;
 use crate::{Malformed, codec};
 
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
@@ -18,13 +19,34 @@ pub const RESERVE: &str = "reserve";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
+pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: [&str; 3] = [RESERVE, SHORT_ITEMS, SNAPSHOTS];
+const KNOWN: [&str; 4] = [RESERVE, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
-/// Those that are on, by name, each with its own part of the volume's state.
+/// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Features(BTreeMap<String, Bytes>);
+#[serde(try_from = "Stored", into = "Stored")]
+pub struct Features(Stored, Totals);
+
+type Stored = BTreeMap<String, Bytes>;
+
+impl TryFrom<Stored> for Features {
+    type Error = Malformed;
+
+    fn try_from(mut stored: Stored) -> Result<Self, Malformed> {
+        let totals = stored.get_mut(TOTALS).map(|bytes| codec::decode(&std::mem::take(bytes), TOTALS));
+        Ok(Self(stored, totals.transpose()?.unwrap_or_default()))
+    }
+}
+
+impl From<Features> for Stored {
+    fn from(Features(mut stored, totals): Features) -> Self {
+        stored.entry(TOTALS.into()).and_modify(|bytes| *bytes = codec::encode(&totals).into());
+        stored
+    }
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the volume has the feature `{0}`, which this program doesn't know; use a newer `shoal`")]
@@ -36,7 +58,16 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 
 impl Features {
     pub fn of_new_volume() -> Self {
-        Self([RESERVE, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
+        let totals = Totals { are_exact: true, ..Totals::default() };
+        Self([RESERVE, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
+    }
+
+    pub fn totals(&self) -> Option<&Totals> {
+        self.has(TOTALS).then_some(&self.1)
+    }
+
+    pub fn totals_mut(&mut self) -> Option<&mut Totals> {
+        self.has(TOTALS).then_some(&mut self.1)
     }
 
     pub fn has(&self, name: &str) -> bool {

@@ -8,6 +8,7 @@ use crate::codec::{self, Malformed};
 use crate::filter::Stat;
 use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
 use crate::pieces::PIECE_BYTES;
+use crate::quota::Label;
 use crate::tag::{NAMELESS_XATTR, XATTR_PREFIX};
 use crate::{Ino, Timestamp};
 
@@ -61,8 +62,12 @@ pub struct Inode {
     pub xattrs: InlineXattrs,
     /// The length of the names, each with a terminator, of the attributes that have items of their own.
     pub spilled_names: u32,
+    /// It is stored as the tail's first field, unless it is [`Label::PLAIN`].
+    pub label: Label,
     pub tail: Tail,
 }
+
+const LABEL_FIELD: u8 = 0;
 
 /// Optional fields, which follow the rest of an inode's bytes to their end: each a number and some bytes, in order
 /// of number. An inode with none pays nothing. A [feature](crate::features) gives a number its meaning, and a field is
@@ -71,17 +76,20 @@ pub struct Inode {
 pub struct Tail(Vec<(u8, Vec<u8>)>);
 
 impl Tail {
-    fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut fields = Vec::<(u8, Vec<u8>)>::new();
+    fn decode(mut bytes: &[u8]) -> Result<(Label, Self), Malformed> {
+        let (mut label, mut fields, mut last) = (Label::PLAIN, Vec::new(), None);
         while !bytes.is_empty() {
             let ((number, value), rest) = codec::decode_front::<(u8, &[u8])>(bytes, "inode")?;
-            if fields.last().is_some_and(|(last, _)| *last >= number) {
+            if last.replace(number) >= Some(number) {
                 return Err(Malformed("inode"));
+            } else if number == LABEL_FIELD {
+                label = codec::decode(value, "inode")?;
+            } else {
+                fields.push((number, value.to_vec()));
             }
-            fields.push((number, value.to_vec()));
             bytes = rest;
         }
-        Ok(Self(fields))
+        Ok((label, Self(fields)))
     }
 
     pub fn get(&self, number: u8) -> Option<&[u8]> {
@@ -222,6 +230,7 @@ impl Inode {
             inline: SmallVec::new(),
             xattrs: InlineXattrs::default(),
             spilled_names: 0,
+            label: Label::PLAIN,
             tail: Tail::default(),
         }
     }
@@ -273,16 +282,21 @@ impl Inode {
             size: self.size,
             inline: &self.inline,
         };
-        if self.tail.0.is_empty() {
-            return codec::with_encoded(&stored, use_bytes);
+        let finish = |front: &[u8]| match &self.tail.0[..] {
+            [] => use_bytes(front),
+            fields => use_bytes(
+                &fields.iter().fold(front.to_vec(), |bytes, field| codec::encode_onto(field, bytes)),
+            ),
+        };
+        if self.label == Label::PLAIN {
+            return codec::with_encoded(&stored, finish);
         }
-        use_bytes(
-            &self.tail.0.iter().fold(codec::encode(&stored), |bytes, field| codec::encode_onto(field, bytes)),
-        )
+        codec::with_encoded(&self.label, |label| codec::with_encoded(&(stored, LABEL_FIELD, label), finish))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let (stored, tail) = codec::decode_front::<Stored>(bytes, "inode")?;
+        let (label, tail) = Tail::decode(tail)?;
         Ok(Self {
             file_type: stored.head.file_type,
             mode: stored.head.mode & !WAS_EXECUTABLE,
@@ -303,7 +317,8 @@ impl Inode {
             inline: SmallVec::from_slice(stored.inline),
             xattrs: InlineXattrs::decode(stored.xattrs)?,
             spilled_names: stored.head.spilled_names,
-            tail: Tail::decode(tail)?,
+            label,
+            tail,
         })
     }
 }

@@ -14,6 +14,7 @@ use crate::limits::MAX_KEY;
 use crate::shard::Shard;
 use crate::snapshot::Step;
 use crate::state::ListedDisk;
+use crate::totals::{self, Sums};
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr, TreeVersion};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -145,6 +146,8 @@ pub enum Record {
     DiskListed(ListedDisk),
     /// The snapshots change, or the space that they hold.
     Snapshots(Step),
+    /// The totals are corrected, or a user's quota changes.
+    Totals(totals::Step),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.
@@ -196,7 +199,7 @@ pub struct Merge {
 }
 
 /// One atomic set of whole operations by one node. All that it points to is flushed already.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone)]
 pub struct Commit {
     /// Counts the incarnation's commits from 1. Only the next is accepted, so a resend is harmless.
     pub counter: u64,
@@ -208,6 +211,39 @@ pub struct Commit {
     pub freed: ExtentSet,
     /// Inodes made, less those deleted.
     pub inodes: i64,
+    /// Its change to the totals. The leader drops this while the volume lacks that feature.
+    pub sums: Option<Sums>,
+}
+
+/// A commit's chunk and sums, as they are stored. With no sums, this has the bytes of an `Option<Chunk>`.
+#[derive(Serialize, Deserialize)]
+enum Extras<C, S> {
+    Neither,
+    Chunk(C),
+    Sums(Option<C>, S),
+}
+
+impl Serialize for Commit {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { counter, run, chunk, data, freed, inodes, sums } = self;
+        let extras = match sums {
+            Some(sums) => Extras::Sums(chunk.as_ref(), sums),
+            None => chunk.as_ref().map_or(Extras::Neither, Extras::Chunk),
+        };
+        (counter, run, extras, data, freed, inodes).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Commit {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (counter, run, extras, data, freed, inodes) = Deserialize::deserialize(deserializer)?;
+        let (chunk, sums) = match extras {
+            Extras::Neither => (None, None),
+            Extras::Chunk(chunk) => (Some(chunk), None),
+            Extras::Sums(chunk, sums) => (chunk, Some(sums)),
+        };
+        Ok(Self { counter, run, chunk, data, freed, inodes, sums })
+    }
 }
 
 impl Commit {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
-use crate::record::{Record, Refusal, require};
+use crate::record::{Merge, Record, Refusal, require};
+use crate::shard::{self, Shard};
 use crate::snapshot::Snapshots;
 use crate::superblock::Label;
-use crate::{ExtentSet, Incarnation, Ino};
+use crate::{ExtentSet, Incarnation, Ino, Ptr};
 
 /// All that the server knows. A checkpoint is this, encoded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -66,6 +68,17 @@ impl State {
         self.features.state(features::SNAPSHOTS).expect("it is checked as a checkpoint is read")
     }
 
+    /// Whether it gives up a damaged block.
+    fn gives_up(&self, merge: &Merge) -> bool {
+        fn lost(shards: &[Arc<Shard>]) -> impl Iterator<Item = Ptr> {
+            shards.iter().flat_map(|shard| &shard.damage).filter(|it| it.is_given_up).map(|it| it.block)
+        }
+        let replaced =
+            || shard::span(&merge.shards).map_or(&[][..], |keys| self.catalog.main.shards_of(&keys));
+        lost(&merge.shards)
+            .any(|block| shard::are_sound(&merge.shards) && lost(replaced()).all(|known| known != block))
+    }
+
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
     pub fn apply(&mut self, record: &Record) -> Result<ExtentSet, Refusal> {
         if let Record::Merged { merge, .. } = record {
@@ -80,6 +93,14 @@ impl State {
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
+        if let Record::Totals(step) = record {
+            let totals = self
+                .features
+                .totals_mut()
+                .ok_or(Refusal("the volume lacks the feature for totals".into()))?;
+            return totals.take_step(step).map(|()| ExtentSet::default());
+        }
+        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge));
         let mut snapshots = None;
         if let Record::Snapshots(step) = record {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");
@@ -92,6 +113,11 @@ impl State {
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
         snapshots.inspect(|snapshots| self.features.set_state(features::SNAPSHOTS, snapshots));
+        match (record, self.features.totals_mut()) {
+            (Record::Committed { commit, .. }, Some(totals)) => totals.take_commit(commit.sums.as_ref()),
+            (_, Some(totals)) if loses_items => totals.note_gap(),
+            _ => {}
+        }
         match record {
             Record::FeatureOn { name } => self.features.turn_on(name),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),

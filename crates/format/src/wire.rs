@@ -325,6 +325,8 @@ pub enum Notice {
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
     Snapshots { newest: Option<SnapshotId> },
+    /// The totals are about to be read. Every node commits, and then answers.
+    Counting,
 }
 
 /// A file can't have both at once.
@@ -338,7 +340,12 @@ impl Notice {
     pub fn is_for_all(&self) -> bool {
         matches!(
             self,
-            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots { .. }
+            Notice::Owner
+                | Notice::Moved
+                | Notice::Lost
+                | Notice::Commit { .. }
+                | Notice::Snapshots { .. }
+                | Notice::Counting
         )
     }
 }
@@ -489,6 +496,8 @@ pub enum Call {
     LongItems { done: Vec<Key> },
     /// [`Reply::SnapshotList`].
     ManageSnapshots(snapshot::Request),
+    /// [`Reply::Totals`].
+    Totals(crate::totals::Request),
 }
 
 impl Call {
@@ -616,6 +625,7 @@ pub enum Reply {
     Keys(Vec<Key>),
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
+    Totals(crate::totals::Answer),
 }
 
 impl Reply {

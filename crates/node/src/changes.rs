@@ -7,6 +7,7 @@ use shoal_env::Instant;
 use shoal_format::inode::directory_outline;
 use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
+use shoal_format::totals::Sums;
 use shoal_format::wire::DirectoryChanges;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, Kind, Ptr, Tag};
 
@@ -48,6 +49,7 @@ pub struct Changes {
     pub sent: ExtentSet,
     pub freed: ExtentSet,
     pub inodes: i64,
+    pub sums: Sums,
     /// The sum of the items' and tags' costs, and the greatest.
     pub cost: u64,
     pub greatest_cost: u64,
@@ -80,6 +82,20 @@ impl Changes {
             }
         }
         changes
+    }
+
+    /// What `sums` must be, by the inodes' bytes.
+    pub fn recount(&self) -> Sums {
+        let mut sums = Sums::default();
+        for (key, Changed { value, before }) in self.items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
+            sums.add_change(key.ino, before.as_deref(), value.as_deref());
+        }
+        sums
+    }
+
+    /// The extents that the commit's message lists. A line of its sums takes as much room as three.
+    pub fn listed_extents(&self) -> usize {
+        self.data.len() + self.freed.len() + 3 * self.sums.iter().len()
     }
 
     /// Gives how much the cost grew.

@@ -211,6 +211,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
     meanwhile_send(core, &life, writes.flush()).await?;
 
+    debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {
         counter,
         run,
@@ -218,6 +219,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         data: changes.data.clone(),
         freed: changes.freed.clone(),
         inodes: changes.inodes,
+        sums: Some(changes.sums.clone()),
     };
     let directories = changes.directories();
     drop(changes);

@@ -33,6 +33,7 @@ mod sieves;
 mod snapshots;
 mod space;
 mod state;
+mod totals;
 mod txn;
 
 use std::sync::Arc;
@@ -65,6 +66,7 @@ pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
+pub use shoal_format::totals::{Amount, ByUser};
 pub use shoal_format::wire::{Aim, Use};
 
 /// Cheap to clone. Dropping the last clone without [`Node::leave`] is a crash, as far as the cluster can tell.

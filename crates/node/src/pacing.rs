@@ -77,7 +77,7 @@ impl State {
         let crumbs = self.crumbs_needed();
         open.cost.max(crumbs * SECTOR) >= self.settings.commit_item_bytes * times
             || open.data_bytes() >= self.settings.commit_data_bytes * times
-            || (open.data.len() + open.freed.len()) as u64 + crumbs >= most_extents
+            || open.listed_extents() as u64 + crumbs >= most_extents
     }
 
     pub fn charge(&mut self, bytes: u64, now: Instant) {

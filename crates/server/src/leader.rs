@@ -35,6 +35,7 @@ use crate::snapshots::Snapshotter;
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
+use crate::totals::Accountant;
 use crate::upgrade::Upgrader;
 use crate::view::Publisher;
 use crate::watchdog;
@@ -249,6 +250,17 @@ impl Leader {
             allocator: allocator.clone(),
             members: members.clone(),
         });
+        let accountant = Arc::new(Accountant {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            members: members.clone(),
+            rounds: Default::default(),
+        });
         let writer = journal::Writer {
             env: env.clone(),
             journal: journal.clone(),
@@ -277,6 +289,7 @@ impl Leader {
             reporter,
             searches,
             snapshotter,
+            accountant,
             spreader,
             turn_to_declare: Default::default(),
         });
@@ -356,6 +369,7 @@ impl Leader {
             ),
             env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
+            env.start(Lane::Bulk, parts.accountant.clone().keep_exact()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),

@@ -11,7 +11,7 @@
 //! | `leader`, `standby` | Start the parts, and stop them |
 //! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
-//! | `status`, `search`, `spread`, `snapshots` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots |
+//! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -42,6 +42,7 @@ mod space;
 mod spread;
 mod standby;
 mod status;
+mod totals;
 mod upgrade;
 mod view;
 mod watchdog;

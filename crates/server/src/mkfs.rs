@@ -38,6 +38,7 @@ pub async fn mkfs_for(
     let areas = [carve(checkpoint::area_for(SECTOR)), carve(checkpoint::area_for(SECTOR))];
     let mut writer = BlockWriter::new(&volume, Arc::new(Area::new(carve(SECTOR))), Packing::Aligned);
     let root = Inode { uid, gid, ..Inode::new(FileType::Directory, 0o755, env.wall_time()) };
+    state.features.totals_mut().expect("a new volume has them").sums.add_inode(Ino::ROOT, &root);
     let (key, root) = (Key::inode(Ino::ROOT).encode(), root.encode());
     let mut tree = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
     tree.push(&key, Some(&root)).await?;

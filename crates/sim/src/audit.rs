@@ -75,6 +75,7 @@ impl Cluster {
 
         let tree = self.judge.model.lock().tree.clone();
         let named = || tree.files.values().filter(|file| !file.names.is_empty());
+        self.promptly("counting", auditor.count_everything()).await.expect("nothing fences it");
         let inodes = named().count() as u64;
         let is_tidy = |status: &Status| {
             (status.members.len(), status.inodes) == (1, inodes)

@@ -18,6 +18,7 @@ mod program;
 mod queries;
 mod run;
 mod snapshots;
+mod totals;
 mod witness;
 mod workload;
 mod world;

@@ -53,6 +53,9 @@ impl Client {
             read_image(&volume, list.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await?;
         let tree = self.judge.model.lock().tree_of_snapshot(name, &image.accounts);
 
+        if stride == 1 {
+            assert_eq!(view.du(Ino::ROOT, shoal_node::Caller::ROOT).await?, tree.du(Ino::ROOT), "in {name}");
+        }
         let files = Vec::from_iter(tree.files.iter().filter(|(_, file)| !file.names.is_empty()));
         let some = Vec::from_iter(files.iter().step_by(stride).flat_map(|(ino, file)| reads_of(**ino, file)));
         for op in some {

@@ -201,7 +201,7 @@ impl Archive {
         let root = builder.finish().await.unwrap().unwrap();
         let run = Some(Arc::new(Run { root, space: writer.finish().await.unwrap(), touches }));
         let (data, freed) = Default::default();
-        let commit = Commit { counter: 0, run, chunk: None, data, freed, inodes: 0 };
+        let commit = Commit { counter: 0, run, chunk: None, data, freed, inodes: 0, sums: None };
         self.catalog.apply(&Record::Committed { by: Incarnation(0), commit }, None);
     }
 

@@ -203,6 +203,14 @@ impl Forge {
             let replaces = self.get(key).map(|old| item_hash(&key.encode(), &old));
             let ledger = Ledger::of_change(&key.encode(), value.as_deref(), replaces);
             inodes += if key.kind == Kind::Inode { ledger.count } else { 0 };
+            if key.kind == Kind::Inode {
+                let old = self.get(key);
+                self.state.features.totals_mut().unwrap().sums.add_change(
+                    key.ino,
+                    old.as_deref(),
+                    value.as_deref(),
+                );
+            }
             touches.push(Touch { keys: key.only(), bytes: 0, ledger });
             replaced.push(replaces);
         }
@@ -241,7 +249,7 @@ impl Forge {
 
     fn catalogue(&mut self, run: Option<Run>, chunk: Option<Chunk>, inodes: i64) {
         let (data, freed) = Default::default();
-        let commit = Commit { counter: 0, run: run.map(Arc::new), chunk, data, freed, inodes };
+        let commit = Commit { counter: 0, run: run.map(Arc::new), chunk, data, freed, inodes, sums: None };
         self.state.catalog.apply(&Record::Committed { by: Incarnation(0), commit }, None);
         self.state.accounts.last_commit = self.state.catalog.last_commit;
     }

@@ -170,6 +170,23 @@ pub fn counts(
     Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
 }
 
+/// What the caller's `find` would count from `dir`.
+pub fn du(dir: &Path) -> io::Result<shoal_node::ByUser> {
+    match outcome(dir, &Ask::Du)? {
+        Some(Told::Amounts(by_user)) => Ok(by_user),
+        _ => Err(io::Error::other("the mount gave no totals")),
+    }
+}
+
+/// Waits for work that has one answer at most.
+fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
+    let dir = rustix::fs::open(dir, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    Client::ask_at(dir.into(), ask)?
+        .into_answers()
+        .find(|told| !matches!(told, Ok(Told::Working)))
+        .transpose()
+}
+
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.
 /// There is one of `retags` for all paths, or one for each.
 ///

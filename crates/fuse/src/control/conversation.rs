@@ -219,6 +219,11 @@ impl Conversation {
                 let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
+            Ask::Du => {
+                let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
+                let counting = async move { own.du(top, caller).await.map(Told::Amounts) };
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, stream::once(counting)));
+            }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {

@@ -20,7 +20,7 @@ use shoal_format::{Filter, Ino};
 use shoal_node::{Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{counts, paths_of, query, query_after, retag, search, status};
+pub use self::client::{counts, du, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -48,6 +48,7 @@ enum Ask {
     /// Also for any search by attributes. A mount that is older than those would take them for tags, but refuses this.
     Table(Search, Vec<Column>),
     Paths(Vec<Ino>),
+    Du,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +81,7 @@ enum Told {
     },
     /// Hits that have cells.
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
+    Amounts(shoal_node::ByUser),
 }
 
 impl Told {

@@ -7,6 +7,7 @@ use shoal_format::item::Stamp;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::tag::Change;
+use shoal_format::totals::Footprint;
 use shoal_format::{Ino, Key, Kind, Tag, pieces};
 
 use crate::Error;
@@ -22,6 +23,8 @@ pub struct File {
     pub is_joint: bool,
     /// Those that are counted in, and go when the inode is stored.
     stamps: Vec<Key>,
+    /// What the totals have of it.
+    counted: Option<Footprint>,
 }
 
 impl Deref for File {
@@ -40,7 +43,7 @@ impl DerefMut for File {
 
 impl File {
     pub fn new(ino: Ino, inode: Inode) -> Self {
-        Self { ino, inode, is_joint: false, stamps: Vec::new() }
+        Self { ino, inode, is_joint: false, stamps: Vec::new(), counted: None }
     }
 
     /// Even if it is being destroyed.
@@ -53,7 +56,7 @@ impl File {
             txn.show_size(ino)?;
         }
         let Some(inode) = txn.decode(&Key::inode(ino), Inode::decode)? else { return Ok(None) };
-        let mut file = File { is_joint, ..File::new(ino, inode) };
+        let mut file = File { is_joint, counted: Footprint::of(ino, &inode), ..File::new(ino, inode) };
         // Storing an inode deletes its stamps, and nobody can add one until that is committed.
         if file.is_dir() && !is_joint && txn.state.items.changed(&Key::inode(ino)).is_none() {
             let mut stamps = Vec::new();
@@ -91,7 +94,14 @@ impl File {
     /// It must have been loaded for writing.
     pub fn store(&mut self, txn: &mut Txn) -> Step<()> {
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
+        self.recount(txn);
         self.inode.with_encoded(|bytes| txn.put(Key::inode(self.ino), bytes))
+    }
+
+    fn recount(&mut self, txn: &mut Txn) {
+        let now = Footprint::of(self.ino, self);
+        Footprint::change(self.counted, now, |line, amount| txn.sums.push((line, amount)));
+        self.counted = now;
     }
 
     /// For a change that may use the reserve, before it is stored. If it frees nothing, a longer size or time would take
@@ -144,6 +154,7 @@ impl File {
         }
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
         txn.delete(Key::inode(self.ino))?;
+        self.recount(txn);
         txn.inodes -= 1;
         Ok(true)
     }

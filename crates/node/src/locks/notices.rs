@@ -56,6 +56,7 @@ impl State {
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
+            Notice::Counting => return self.commit_for_counting(ticket),
             Notice::Snapshots { newest } => {
                 self.note_newest_snapshot(newest);
                 self.drop_snapshot_list();

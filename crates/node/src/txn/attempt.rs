@@ -31,6 +31,7 @@ impl<'a> Txn<'a> {
             rewritten,
             freed,
             inodes: 0,
+            sums: Default::default(),
             passes_recall,
             reshapes: false,
             touched_by: None,
@@ -112,6 +113,7 @@ impl<'a> Txn<'a> {
         }
         grown += open.freed.len().saturating_sub(pieces) as u64 * FREED_COST;
         open.inodes += self.inodes;
+        self.sums.iter().for_each(|(line, amount)| open.sums.add(*line, *amount));
         open.reshapes |= self.reshapes;
         open.are_owed |= effect != Effect::Tidies;
         if let Some((ino, numbers)) = self.filled.take() {

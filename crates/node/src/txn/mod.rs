@@ -18,6 +18,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::status::FileSector;
 use shoal_format::tag::Change;
+use shoal_format::totals::{Amount, Line};
 use shoal_format::{Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
 use smallvec::SmallVec;
@@ -58,6 +59,8 @@ pub struct Txn<'a> {
     rewritten: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
     pub inodes: i64,
+    /// Its change to the totals.
+    pub sums: SmallVec<[(Line, Amount); 2]>,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
     passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].

@@ -175,6 +175,7 @@ impl Scales {
         let of_accounts = EXTENT_BYTES * extents as u64
             + MEMBER_BYTES * members
             + DISK_BYTES * disks.len() as u64
+            + features.totals().map_or(0, |totals| totals.most_bytes())
             + AWAY_BYTES * away.len() as u64
             + WARDEN_BYTES * wardens.len() as u64;
         let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);

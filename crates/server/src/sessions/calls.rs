@@ -39,7 +39,8 @@ impl Session<'_> {
                 Ok(Reply::News(parts.backlog.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit, progress, directories, sizes) => {
+            Call::Commit(mut commit, progress, directories, sizes) => {
+                commit.sums.take_if(|_| !parts.accountant.is_counting());
                 match parts.notes.depend_on(&progress).await {
                     Ok(()) => self.commit(commit, directories, sizes).await,
                     Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
@@ -63,6 +64,7 @@ impl Session<'_> {
             Call::ManageSnapshots(request) => {
                 Ok(Reply::SnapshotList(parts.snapshotter.answer(request).await))
             }
+            Call::Totals(request) => Ok(Reply::Totals(parts.accountant.answer(request).await)),
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)

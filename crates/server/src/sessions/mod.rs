@@ -31,6 +31,7 @@ use crate::snapshots::Snapshotter;
 use crate::space::{Allocator, DiskAdder};
 use crate::spread::Spreader;
 use crate::status::Reporter;
+use crate::totals::Accountant;
 use crate::view;
 use crate::workers::hiring::Hiring;
 
@@ -55,6 +56,7 @@ pub struct Parts {
     pub reporter: Arc<Reporter>,
     pub searches: Arc<Searches>,
     pub snapshotter: Arc<Snapshotter>,
+    pub accountant: Arc<Accountant>,
     pub spreader: Arc<Spreader>,
     /// Held by the one long declaration that is being entered.
     pub turn_to_declare: tokio::sync::Mutex<()>,

@@ -79,7 +79,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
         {
             let state = &mut *allocator.state.lock();
             hurry |= std::mem::take(&mut state.starving);
-            let (pinned, now) = (state.pinned, env.now());
+            let (pinned, now) = (state.pins > 0, env.now());
             while let Some((since, space)) = state.resting.front_mut() {
                 let may_be_cut_short = if pinned { hurry && is_short } else { hurry || is_crowded };
                 let most = match !pinned && now - *since >= settings.rest_time {

@@ -81,7 +81,7 @@ struct State {
     /// A borrower is waiting, so nothing may rest any longer.
     starving: bool,
     /// Somebody is reading an old state, so space rests for as long as it can be spared.
-    pinned: bool,
+    pins: u32,
     /// How many settlements there have been, and how many of them found plenty in the free tree.
     settlements: u64,
     refills: u64,
@@ -123,7 +123,7 @@ impl Allocator {
             discards: Discards::default(),
             resting: VecDeque::new(),
             starving: false,
-            pinned: false,
+            pins: 0,
             settlements: 0,
             refills: 0,
             merged: now,
@@ -259,7 +259,7 @@ impl Allocator {
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.
     pub fn pin(&self) -> Pin<'_> {
-        self.state.lock().pinned = true;
+        self.state.lock().pins += 1;
         Pin(self)
     }
 
@@ -273,7 +273,7 @@ impl Allocator {
 
     /// Whether much may be resting on purpose, however fast settlements are.
     pub fn is_pinned(&self) -> bool {
-        self.state.lock().pinned
+        self.state.lock().pins > 0
     }
 
     pub fn lay_to_rest<'a>(&self, freed: impl Iterator<Item = &'a ExtentSet>, now: Instant) {
@@ -294,7 +294,7 @@ pub struct Pin<'a>(&'a Allocator);
 
 impl Drop for Pin<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().pinned = false;
+        self.0.state.lock().pins -= 1;
     }
 }
 

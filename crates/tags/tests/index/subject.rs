@@ -54,7 +54,7 @@ impl Subject {
         let ledger = written.ledger;
         let chunk = Some(Chunk { segment: written.into_segment(writer.finish().await.unwrap()), ledger });
         let (data, freed) = Default::default();
-        let commit = Commit { counter: 0, run: None, chunk, data, freed, inodes: 0 };
+        let commit = Commit { counter: 0, run: None, chunk, data, freed, inodes: 0, sums: None };
         self.catalog.apply(&Record::Committed { by: Incarnation(1), commit }, None);
     }
 

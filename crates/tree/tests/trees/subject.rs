@@ -115,7 +115,8 @@ impl Subject {
     pub async fn commit(&mut self, batch: &Batch, per_touch: usize) -> Arc<Run> {
         let run = self.write_run(batch, per_touch).await;
         let (data, freed) = Default::default();
-        let commit = Commit { counter: 0, run: Some(run.clone()), chunk: None, data, freed, inodes: 0 };
+        let commit =
+            Commit { counter: 0, run: Some(run.clone()), chunk: None, data, freed, inodes: 0, sums: None };
         self.catalog.apply(&Record::Committed { by: Incarnation(0), commit }, None);
         self.expect(batch);
         run

@@ -114,6 +114,10 @@ scenarios! {
         a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
         a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
     }
+    totals {
+        du_equals_find_under_churn_and_after_a_failover: "--nodes 3 --set commit_interval=1h",
+        du_shows_a_user_only_what_find_does: "--nodes 2 --servers 1",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",

@@ -1,0 +1,73 @@
+//! How much a directory holds.
+//!
+//! The leader knows that of the whole volume and of each quota's tree. For any other directory, and for a caller from whom
+//! something may be hidden, the node counts (`walk`).
+
+mod walk;
+
+use shoal_format::filter::{Attribute, Cell, Column};
+use shoal_format::totals::{Amount, Answer, ByUser, Request};
+use shoal_format::wire::{Call, Reply};
+use shoal_format::{Filter, Ino};
+
+use crate::state::{Core, State};
+use crate::{Caller, Error, FileType, Node, Query, Result};
+
+impl Core {
+    async fn ask_about_totals(&self, request: Request) -> Result<Answer> {
+        match self.call(Call::Totals(request)).await? {
+            Reply::Totals(answer) => Ok(answer),
+            _ => Err(Error::unexpected()),
+        }
+    }
+}
+
+impl State {
+    /// Answers once our changes are committed. Stores to mapped pages change no size, and can wait.
+    pub fn commit_for_counting(&mut self, ticket: shoal_format::wire::Ticket) {
+        let Some(core) = self.core.upgrade() else { return };
+        self.env.detach(shoal_env::Lane::Prompt, async move {
+            if core.sync().await.is_ok() {
+                core.with(|state| state.note(ticket, true));
+            }
+        });
+    }
+}
+
+impl Node {
+    /// What the caller's `find` would count from `top`, each inode once, by owner. All that any node had done before the call
+    /// is in it, synced or not.
+    pub async fn du(&self, top: Ino, caller: Caller) -> Result<ByUser> {
+        if self.core.image.is_none()
+            && let Answer::Beneath(Some(totals)) = self.core.ask_about_totals(Request::Beneath(top)).await?
+            && caller.reads_everything
+            && caller.covered.is_empty()
+        {
+            return Ok(totals);
+        }
+        if caller.covered.is_empty() {
+            walk::count(&self.core, top, &caller).await
+        } else {
+            self.count_by_search(top, caller).await
+        }
+    }
+
+    /// It is slower than a walk, but knows what other mounts cover.
+    async fn count_by_search(&self, top: Ino, caller: Caller) -> Result<ByUser> {
+        let everything = Filter::parse("@size>=0").expect("it is a query");
+        let columns = [Attribute::Uid, Attribute::Size, Attribute::Type].map(Column::Attribute).into();
+        let mut search = self.search(Query { top, caller, columns, paths: false, ..Query::new(everything) });
+        let mut found = ByUser::from([(self.glance(top).await?.uid, Amount::DIRECTORY)]);
+        while let Some(hits) = search.next().await? {
+            for hit in hits.iter().filter(|hit| hit.ino != top) {
+                let [Cell::Number(uid), Cell::Number(size), Cell::Text(letter)] = &*hit.cells else {
+                    unreachable!("every file has these attributes");
+                };
+                let is_dir = *letter == [FileType::Directory.letter()];
+                *found.entry(*uid as u32).or_default() +=
+                    if is_dir { Amount::DIRECTORY } else { Amount::file(*size) };
+            }
+        }
+        Ok(found)
+    }
+}

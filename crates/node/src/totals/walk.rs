@@ -1,0 +1,140 @@
+//! Counts what is beneath a directory, from the committed items, and with no locks.
+//!
+//! It lists many directories at once, and reads their inodes in order. It stays in one view for as long as that lasts, and
+//! then goes on in the latest. So, like `find`, a long walk can miss a file that is moved meanwhile. It counts none twice.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use roaring::RoaringTreemap;
+use shoal_disk::Error::Mismatch;
+use shoal_env::Mark;
+use shoal_format::inode::{ACCESS_ACL, Inode};
+use shoal_format::item::Entry;
+use shoal_format::key::range;
+use shoal_format::totals::{Amount, ByUser};
+use shoal_format::wire::{Call, Matching, Reply, View};
+use shoal_format::{Ino, Key, KeyRange, Kind, pieces};
+use shoal_tree::{Layers, Reach};
+
+use crate::state::Core;
+use crate::{Caller, Error, Result};
+
+/// The most that one step takes. Each failure halves them, since the leader names only so many runs at a time.
+const DIRECTORIES_AT_ONCE: usize = 128;
+const INODES_AT_ONCE: usize = 16 << 10;
+const MOST_FAILURES: u32 = INODES_AT_ONCE.ilog2();
+
+struct Walk<'a> {
+    core: &'a Core,
+    caller: &'a Caller,
+    view: Option<View>,
+    /// Recent ones.
+    failures: u32,
+    seen: RoaringTreemap,
+    unread: Vec<Ino>,
+    unlisted: Vec<KeyRange>,
+    found: ByUser,
+}
+
+pub async fn count(core: &Core, top: Ino, caller: &Caller) -> Result<ByUser> {
+    if top == Ino::VOLUME || i64::try_from(top.0).is_err() {
+        return Err(Error::NotFound);
+    }
+    core.env.mark(Mark::CountedByWalk);
+    let (view, failures, unlisted, found) = Default::default();
+    let mut walk =
+        Walk { core, caller, view, failures, seen: [top.0].into(), unread: vec![top], unlisted, found };
+    while !walk.unread.is_empty() || !walk.unlisted.is_empty() {
+        let is_to_read = walk.unlisted.is_empty() || walk.unread.len() >= INODES_AT_ONCE;
+        match if is_to_read { walk.read().await } else { walk.list().await } {
+            Ok(()) => walk.failures = walk.failures.saturating_sub(1),
+            Err(Error::Retry | Error::Disk(Mismatch(_))) if walk.failures < MOST_FAILURES => {
+                (walk.view, walk.failures) = (None, walk.failures + 1)
+            }
+            Err(error) => return Err(error),
+        }
+        shoal_env::yield_now().await;
+    }
+    match walk.found.values().copied().sum() {
+        Amount::NONE => Err(Error::NotFound),
+        Amount { directories: 0, .. } => Err(Error::NotDir),
+        _ => Ok(walk.found),
+    }
+}
+
+/// A step that fails changes nothing.
+impl Walk<'_> {
+    async fn list(&mut self) -> Result<()> {
+        let first = self.unlisted.len().saturating_sub((DIRECTORIES_AT_ONCE >> self.failures).max(1));
+        let mut ranges = self.unlisted[first..].to_vec();
+        ranges.sort_by_key(|names| names.start.ino);
+        let layers = self.locate(ranges.clone()).await?;
+        let (volume, reach) =
+            (&self.core.volume, if first == 0 { Reach::listing(&self.core.settings) } else { Reach::SCAN });
+        let scans = Vec::from_iter(ranges.iter().map(|names| layers.scan_far(volume, names.clone(), reach)));
+        let scanned = try_join_all(scans).await?;
+
+        self.unlisted.truncate(first);
+        for (names, (covered, entries)) in ranges.into_iter().zip(scanned) {
+            for (_, entry) in entries {
+                let ino = Entry::decode(&entry)?.ino;
+                self.unread.extend(self.seen.insert(ino.0).then_some(ino));
+            }
+            self.unlisted.extend(Some(covered.end..names.end).filter(|rest| !rest.is_empty()));
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        self.unread.sort_unstable();
+        let first = self.unread.len().saturating_sub(INODES_AT_ONCE >> self.failures);
+        let keys = Vec::from_iter(self.unread[first..].iter().copied().map(Key::inode));
+        let (mut found, mut dirs) = (ByUser::new(), Vec::new());
+        for (key, inode) in keys.iter().zip(self.get(&keys).await?) {
+            let inode = inode.as_deref().map(Inode::decode).transpose()?;
+            let Some(inode) = inode.as_ref().filter(|inode| inode.nlink > 0) else { continue };
+            *found.entry(inode.uid).or_default() += Amount::of(inode);
+            if inode.is_dir() && (self.caller.reads_everything || self.may_enter(key.ino, inode).await?) {
+                dirs.push(range::kind(key.ino, Kind::Entry));
+            }
+        }
+
+        self.unread.truncate(first);
+        self.unlisted.extend(dirs);
+        found.into_iter().for_each(|(uid, amount)| *self.found.entry(uid).or_default() += amount);
+        Ok(())
+    }
+
+    async fn may_enter(&mut self, ino: Ino, dir: &Inode) -> Result<bool> {
+        let mut acl = dir.xattrs.get(ACCESS_ACL).map(Vec::from);
+        if acl.is_none() && dir.spilled_names > 0 {
+            // The first piece sorts last.
+            let keys =
+                Vec::from_iter(pieces::later_keys(ino, ACCESS_ACL).chain([Key::xattr(ino, ACCESS_ACL)]));
+            let mut pieces = self.get(&keys).await?;
+            pieces.rotate_right(1);
+            acl = pieces[0].is_some().then(|| pieces.into_iter().flatten().flatten().collect());
+        }
+        Ok([Caller::READ, Caller::SEARCH]
+            .into_iter()
+            .all(|right| self.caller.may(right, dir, acl.as_deref())))
+    }
+
+    /// The values of sorted keys.
+    async fn get(&mut self, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
+        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= Matching::NEAR);
+        let ranges = clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect();
+        Ok(self.locate(ranges).await?.get_many(&self.core.volume, keys).await?)
+    }
+
+    async fn locate(&mut self, ranges: Vec<KeyRange>) -> Result<Layers> {
+        match self.core.call(Call::Locate { ranges, view: self.view }).await? {
+            Reply::Located { view, shards, runs, leaves } => {
+                self.view = Some(view);
+                Ok(Layers { shards, runs, leaves })
+            }
+            Reply::Busy => Err(Error::Retry),
+            _ => Err(Error::unexpected()),
+        }
+    }
+}
