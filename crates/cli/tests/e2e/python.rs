@@ -54,3 +54,8 @@ fn package() {
 fn snapshots() {
     run("snapshots", NO_TIMED_COMMITS);
 }
+
+#[test]
+fn totals() {
+    run("totals", NO_TIMED_COMMITS);
+}
