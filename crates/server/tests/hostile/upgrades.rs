@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use shoal_disk::recover::recover;
 use shoal_disk::{Access, Error, Volume};
 use shoal_env::{Env, Lane, write_frame};
-use shoal_format::features::{Features, UnknownFeature};
+use shoal_format::features::{Features, RESERVE, SHORT_ITEMS, UnknownFeature};
 use shoal_format::limits::{FORMAT_VERSION, OLDEST_FORMAT, PROTOCOL_VERSION};
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, CheckpointIndex, SUPERBLOCK_OFFSETS, Superblock};
@@ -24,7 +24,7 @@ async fn upgrade(env: &Env, kept: &Kept) {
     let upgrading = async {
         let _node = Node::join(env, kept.devices(), "node", settings()).await.unwrap();
         let observer = Volume::open(&kept.devices(), Access::Observer, 0).await.unwrap();
-        while server.status().is_none_or(|status| status.features != Features::of_new_volume().names())
+        while server.status().is_none_or(|status| status.features != [RESERVE, SHORT_ITEMS])
             || !recover(&observer).await.is_ok_and(|recovered| recovered.format == FORMAT_VERSION)
         {
             env.sleep(5 * MOMENT).await;

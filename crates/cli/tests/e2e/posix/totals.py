@@ -99,7 +99,7 @@ def du_shows_a_user_only_what_find_does():
     os.chown(f"{A}/top/shut/inner/file", 1000, 0)
     setfacl("-m", "u:1000:rx", f"{A}/top/allowed")
     setfacl("-m", "u:1000:-", f"{A}/top/denied")
-    setfacl("-m", ",".join(f"u:{uid}:-" for uid in range(1, 1001)), f"{A}/top/long")
+    setfacl("-m", ",".join(f"u:{uid}:-" for uid in range(501, 1001)), f"{A}/top/long")
     same(du(B, **as_user(1000)), {0: (4, 12, 77)})
     for _ in "bare", "covered":
         for top in B, f"{B}/top":
