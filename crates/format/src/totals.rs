@@ -145,7 +145,22 @@ impl Footprint {
 
 /// A sum of footprints, or a difference of two such sums. No amount is zero.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(Line, Amount)>", into = "Vec<(Line, Amount)>")]
 pub struct Sums(BTreeMap<Line, Amount>);
+
+impl From<Vec<(Line, Amount)>> for Sums {
+    fn from(lines: Vec<(Line, Amount)>) -> Self {
+        let mut sums = Self::default();
+        lines.into_iter().for_each(|(line, amount)| sums.add(line, amount));
+        sums
+    }
+}
+
+impl From<Sums> for Vec<(Line, Amount)> {
+    fn from(sums: Sums) -> Self {
+        sums.0.into_iter().collect()
+    }
+}
 
 impl Sums {
     /// The most that a line takes, encoded.

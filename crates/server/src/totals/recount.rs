@@ -50,8 +50,8 @@ impl Accountant {
 
         let mut lines = lacking.iter();
         loop {
-            let (mut by, most) = (Sums::default(), self.journal.max_record() / 2 / Sums::LINE_BYTES);
-            lines.by_ref().take(most as usize).for_each(|(line, amount)| by.add(line, amount));
+            let most = self.journal.max_record() / 2 / Sums::LINE_BYTES;
+            let by = Vec::from_iter(lines.by_ref().take(most as usize)).into();
             let step = Step::Corrected { gaps: totals.gaps, by, is_last: lines.len() == 0 };
             if self.journal.append(Record::Totals(step)).await.is_err() {
                 return Ok(());
