@@ -327,6 +327,8 @@ pub enum Notice {
     Snapshots { newest: Option<SnapshotId> },
     /// The totals are about to be read. Every node commits, and then answers.
     Counting,
+    /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
+    Overwriting(Range<u64>),
 }
 
 /// A file can't have both at once.
