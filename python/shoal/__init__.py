@@ -9,6 +9,7 @@ A `Mount` needs nothing but a mounted volume. A `Node` has the same methods and 
 but needs the cluster's configuration file and keys.
 """
 
+from ._changes import Change, Changes
 from ._contents import Contents
 from ._mount import Mount
 from ._native import QueryError, Search, __version__
@@ -17,4 +18,4 @@ from ._table import Table
 from ._values import Tags, Value
 from ._volume import Snapshot, Volume
 
-__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]
+__all__ = ["Change", "Changes", "Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]

@@ -1,14 +1,14 @@
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from types import GenericAlias
-from typing import Any, Generic, TypeVar, final
+from typing import Any, Generic, Literal, TypeVar, final
 
 from typing_extensions import Self
 
 from ._values import Tags
 from ._volume import AnyPath
 
-__all__ = ["Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "create_snapshot", "delete_snapshot", "import_tags", "snapshots", "tag_name", "xattrs"]
+__all__ = ["Changes", "Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "create_snapshot", "delete_snapshot", "import_tags", "snapshots", "tag_name", "xattrs"]
 
 _P = TypeVar("_P", covariant=True)
 
@@ -49,6 +49,14 @@ class Index:
     def paths(self, inode: int, timeout: float | None) -> list[bytes]: ...
     def explain(self, query: str | Tags, under: int | None, timeout: float | None) -> list[str]: ...
     def tag_counts(self, key: str | None, timeout: float | None) -> dict[str, int]: ...
+
+@final
+class Changes:
+    def __new__(
+        cls, index: Index, span: tuple[str, str | None, bool], query: str | Tags | None, directory_times: bool, timeout: float | None
+    ) -> Self: ...
+    def take(self) -> tuple[Literal["created", "modified", "moved", "deleted"], int, bytes, bytes | None, bool, bool | None, int] | None: ...
+    def close(self) -> None: ...
 
 @final
 class Conveyor:

@@ -11,6 +11,7 @@ from pathlib import PurePath
 from typing import TYPE_CHECKING, Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 from . import _native
+from ._changes import Changes
 from ._contents import Contents, load
 from ._native import Index, Search, tag_name, xattrs
 from ._table import Table, typed
@@ -160,6 +161,22 @@ class Volume(ABC, Generic[P]):
     def delete_snapshot(self, name: str) -> None:
         """Frees the space that no other snapshot uses. Through a mount, only root may."""
         _native.delete_snapshot(self._index(), name)
+
+    def changes(
+        self,
+        since: str,
+        query: str | Tags | None = None,
+        *,
+        until: str | None = None,
+        follow: bool = False,
+        directory_times: bool = False,
+        timeout: float | None = None,
+    ) -> Changes[P]:
+        """What has changed since a snapshot, up to another or to the present, as `shoal changes` lists it.
+
+        With `follow` it never ends. With `timeout`, it raises TimeoutError if the next change takes more seconds than that.
+        """
+        return Changes(_native.Changes(self._index(), (since, until, follow), query, directory_times, timeout), self._paths())
 
     @abstractmethod
     def open_snapshot(self, name: str) -> Self:

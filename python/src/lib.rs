@@ -5,6 +5,7 @@
 
 mod batches;
 mod callback;
+mod changes;
 mod conveyor;
 mod errors;
 mod fork;
@@ -24,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        changes::Changes,
         conveyor::Conveyor,
         errors::QueryError,
         import::import_tags,

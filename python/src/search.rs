@@ -207,7 +207,7 @@ impl Index {
 }
 
 /// From text, which is read as `shoal search` reads an argument, or from a mapping of exact tags.
-fn filter(query: &Bound<PyAny>) -> PyResult<Filter> {
+pub fn filter(query: &Bound<PyAny>) -> PyResult<Filter> {
     if let Ok(text) = query.cast() {
         let text = encode(text)?;
         return Filter::from_argument(&text).map_err(|bad| match bad {

@@ -5,6 +5,7 @@
 
 mod background;
 mod change;
+mod changes;
 mod check;
 mod claim;
 mod compact;
@@ -94,6 +95,8 @@ enum Command {
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Print what has been created, modified, moved or deleted since a snapshot
+    Changes(changes::Changes),
     /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
     /// Watch all that live, with rates
@@ -156,6 +159,7 @@ impl Command {
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
+            Command::Changes(changes) => changes.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),

@@ -67,7 +67,7 @@ impl Snapshot {
     }
 }
 
-fn failure(mount: &Path, error: &io::Error) -> anyhow::Error {
+pub fn failure(mount: &Path, error: &io::Error) -> anyhow::Error {
     let code = match error.kind() {
         io::ErrorKind::InvalidInput => Exit::USAGE,
         io::ErrorKind::WouldBlock => Exit::RETRY,

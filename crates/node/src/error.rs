@@ -153,7 +153,7 @@ impl Error {
                 Problem::Missing(_) => libc::ENOENT,
                 Problem::TooMany => libc::EMLINK,
                 Problem::NoSpace => libc::ENOSPC,
-                Problem::NodeIsLate => libc::EAGAIN,
+                Problem::NodeIsLate | Problem::TooManyReaders | Problem::HoldLost => libc::EAGAIN,
                 Problem::NotRoot => libc::EPERM,
                 Problem::Deleted => libc::ESTALE,
                 Problem::ReadOnly => libc::EROFS,

@@ -248,6 +248,7 @@ impl Leader {
             journal: journal.clone(),
             allocator: allocator.clone(),
             members: members.clone(),
+            holds: Default::default(),
         });
         let writer = journal::Writer {
             env: env.clone(),
@@ -356,6 +357,7 @@ impl Leader {
             ),
             env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
+            env.start(Lane::Prompt, parts.snapshotter.clone().keep_temporary()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),

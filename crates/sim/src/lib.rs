@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 pub mod estate;
 mod faults;
+pub mod feed;
 pub mod model;
 mod old_store;
 mod plan;

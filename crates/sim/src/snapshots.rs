@@ -15,7 +15,7 @@ use shoal_node::{Error, Query, Result};
 use crate::audit::reads_of;
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::model::File;
+use crate::model::{File, Tree};
 use crate::plan::{Plan, one_of};
 use crate::world::Blow;
 
@@ -44,14 +44,19 @@ impl Client {
         Ok(names)
     }
 
-    /// Reads one in `stride` of its files, and searches for as many of its tags.
-    pub async fn read_snapshot(&self, cluster: &Cluster, name: &str, stride: usize) -> Result<()> {
-        let (id, env) = (self.node.find_snapshot(name).await?, self.node.env());
-        let (view, list) = (self.node.open_snapshot(id).await?, self.node.known_snapshots().await?);
-        let volume = Volume::open(&cluster.devices(env), Access::Observer, 0).await?;
+    /// What the model says that it holds.
+    pub(crate) async fn tree_of_snapshot(&self, cluster: &Cluster, name: &str) -> Result<Tree> {
+        let (id, list) = (self.node.find_snapshot(name).await?, self.node.known_snapshots().await?);
+        let volume = Volume::open(&cluster.devices(self.node.env()), Access::Observer, 0).await?;
         let (image, _) =
             read_image(&volume, list.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await?;
-        let tree = self.judge.model.lock().tree_of_snapshot(name, &image.accounts);
+        Ok(self.judge.model.lock().tree_of_snapshot(name, &image.accounts))
+    }
+
+    /// Reads one in `stride` of its files, and searches for as many of its tags.
+    pub async fn read_snapshot(&self, cluster: &Cluster, name: &str, stride: usize) -> Result<()> {
+        let view = self.node.open_snapshot(self.node.find_snapshot(name).await?).await?;
+        let tree = self.tree_of_snapshot(cluster, name).await?;
 
         let files = Vec::from_iter(tree.files.iter().filter(|(_, file)| !file.names.is_empty()));
         let some = Vec::from_iter(files.iter().step_by(stride).flat_map(|(ino, file)| reads_of(**ino, file)));
@@ -101,7 +106,10 @@ async fn shift(cluster: Arc<Cluster>, plan: Arc<Plan>, client: Client) -> Result
     while world.elapsed() < plan.time {
         let names = client.snapshots().await?;
         match (random.random_range(0..4), names.choose(&mut random)) {
-            (0, Some(name)) => client.read_snapshot(&cluster, name, 16).await?,
+            (0, Some(name)) => {
+                client.read_snapshot(&cluster, name, 16).await?;
+                client.check_changes(&cluster, &names[0], name).await?;
+            }
             (deed, Some(name)) if deed == 1 || names.len() >= most => client.delete_snapshot(name).await?,
             _ => match client.create_snapshot().await {
                 Err(Error::Snapshot(Problem::NodeIsLate)) => {}

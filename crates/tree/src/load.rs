@@ -93,7 +93,7 @@ pub async fn find_damage(
     Ok(None)
 }
 
-fn children(page: Page, bounds: &Bounds) -> Result<Vec<(Ptr, Bounds)>, Malformed> {
+pub fn children(page: Page, bounds: &Bounds) -> Result<Vec<(Ptr, Bounds)>, Malformed> {
     let (mut reader, mut low, mut row) = (page.read()?, bounds.low.clone(), Vec::new());
     while reader.key().is_some() {
         let child = reader.child()?;

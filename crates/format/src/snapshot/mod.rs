@@ -14,6 +14,8 @@
 
 mod schedule;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::schedule::{Schedule, Series};
@@ -25,6 +27,8 @@ use crate::{CommitNo, ExtentSet, Ptr, SnapshotId, Timestamp};
 pub const DIRECTORY: &str = ".snapshots";
 /// The list is in each checkpoint, and in each image.
 pub const MAX_SNAPSHOTS: usize = 1024;
+/// A temporary snapshot is kept for so long after its reader was last heard of.
+pub const HOLD_TIME: Duration = Duration::from_secs(60);
 
 impl SnapshotId {
     /// No two listed snapshots have the same. A mount makes inode numbers from it.
@@ -57,6 +61,11 @@ pub enum Maker {
     Schedule(String),
 }
 
+impl Maker {
+    /// The leader makes and deletes these by itself too, for its readers. No [`Series`] has this label.
+    pub const TEMPORARY: Self = Self::Schedule(String::new());
+}
+
 /// Freed space that a snapshot uses, and no later one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldTree {
@@ -75,6 +84,10 @@ pub struct Summary {
 }
 
 impl Snapshot {
+    pub fn is_temporary(&self) -> bool {
+        self.maker == Maker::TEMPORARY
+    }
+
     pub fn summary(&self) -> Summary {
         Summary { id: self.id, name: self.name.clone(), created: self.created, held_bytes: self.held_bytes() }
     }
@@ -115,12 +128,29 @@ pub enum Step {
     Relisted,
 }
 
-/// What a node asks of the leader. Each is safe to repeat, and is answered with the snapshots that there are afterwards.
+/// What a node asks of the leader. Each is safe to repeat, and the first three are answered with the named snapshots that there are afterwards.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Request {
     List,
-    Create { name: String, token: u64 },
+    Create {
+        name: String,
+        token: u64,
+    },
     Delete(SnapshotId),
+    /// Gives a temporary snapshot, which `token` then holds. With no `after`, all nodes commit for it first.
+    /// Otherwise it has a later commit than that, or none is given yet.
+    Take {
+        token: u64,
+        after: Option<CommitNo>,
+    },
+    /// Holds it for another [`HOLD_TIME`], and gives it unless it has been deleted.
+    Renew {
+        token: u64,
+        id: SnapshotId,
+    },
+    Release {
+        token: u64,
+    },
 }
 
 /// Why a snapshot isn't made, deleted or opened. Nothing has changed.
@@ -150,6 +180,12 @@ pub enum Problem {
     Deleted,
     #[error("snapshots are read-only")]
     ReadOnly,
+    #[error("too many readers hold temporary snapshots; try again")]
+    TooManyReaders,
+    #[error(
+        "the temporary snapshot that was being read is gone, since the volume is nearly full or this node was away; try again"
+    )]
+    HoldLost,
 }
 
 pub fn check_name(name: &str) -> Result<(), Problem> {

@@ -11,7 +11,7 @@ use rustix::fs::{Mode, OFlags};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::status::Status;
 use shoal_format::{Ino, Tag, codec};
-use shoal_node::{Batches, Count, Hit, Once, Pass, Query, Retag};
+use shoal_node::{Batches, ChangeQuery, Changed, Count, Hit, Once, Pass, Query, Retag};
 
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
 
@@ -168,6 +168,15 @@ pub fn counts(
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Count>>> + use<>> {
     let answers = Client::ask(mount, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
     Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
+}
+
+/// What has changed beneath `mount`. While there is nothing to tell, it gives an empty batch now and then.
+pub fn changes(
+    mount: &Path,
+    query: ChangeQuery,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Changed>>> + use<>> {
+    let answers = Client::ask(mount, &Ask::Changes(query))?.into_answers();
+    Ok(answers.map(|told| if let Told::Changes(changes) = told? { Ok(changes) } else { Ok(Vec::new()) }))
 }
 
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
 use shoal_format::{Ino, codec};
@@ -218,6 +218,12 @@ impl Conversation {
                 let by = tagger(node, asker, top, device).await?;
                 let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
+            }
+            Ask::Changes(query) => {
+                let (reader, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
+                let feed = stream::once(async move { reader.changes(query, top, caller).await });
+                let changes = feed.map_ok(|feed| feed.into_stream().map_ok(Told::Changes)).try_flatten();
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, changes));
             }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);

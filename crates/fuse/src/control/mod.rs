@@ -17,10 +17,10 @@ use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
-use shoal_node::{Count, Hit, Retag};
+use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{counts, paths_of, query, query_after, retag, search, status};
+pub use self::client::{changes, counts, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -48,6 +48,7 @@ enum Ask {
     /// Also for any search by attributes. A mount that is older than those would take them for tags, but refuses this.
     Table(Search, Vec<Column>),
     Paths(Vec<Ino>),
+    Changes(ChangeQuery),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +81,7 @@ enum Told {
     },
     /// Hits that have cells.
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
+    Changes(Vec<Changed>),
 }
 
 impl Told {

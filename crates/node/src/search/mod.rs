@@ -49,6 +49,7 @@ use self::given::Given;
 use self::metered::Metered;
 pub use self::once::{Batches, Once, Pass};
 use self::own::Overlay;
+pub use self::paths::Facts;
 use self::plan::Plan;
 use self::sifter::{HeadStart, Sifter};
 use self::snapshot::Snapshots;

@@ -3,6 +3,8 @@
 //! The list is cached under the lease. The leader has every node drop it before it reports a change, or waits until
 //! that node's lease is over. So does each new connection, since a notice may have been lost with the last.
 
+mod feed;
+mod temporary;
 mod view;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +17,8 @@ use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, che
 use shoal_format::wire::{Call, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
 
+pub use self::feed::{ChangeKind, ChangeQuery, Changed, Feed, Until};
+pub use self::temporary::Temporary;
 pub use self::view::Image;
 use crate::state::{Core, Ending, State};
 use crate::{Error, Node, Result};

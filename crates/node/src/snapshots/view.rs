@@ -14,6 +14,7 @@ use shoal_format::snapshot::Problem;
 use shoal_format::state::State;
 use shoal_format::wire::{Call, Cost, Reply, View};
 use shoal_format::{Ino, KeyRange};
+use shoal_tree::Layers;
 
 use crate::Result;
 use crate::locks::Origin;
@@ -66,10 +67,8 @@ impl Image {
             }
             Call::Locate { mut ranges, .. } => {
                 ranges.retain(|keys| !keys.is_empty());
-                let places = BTreeSet::from_iter(ranges.iter().flat_map(|keys| main.places_of(keys)));
-                let shards = places.into_iter().map(|place| main.shards[place].clone()).collect();
-                let runs = ranges.iter().flat_map(|keys| self.runs(keys)).collect();
-                Reply::Located { view, shards, runs, leaves: Vec::new() }
+                let Layers { shards, runs, leaves } = layers_of(&self.catalog, &ranges);
+                Reply::Located { view, shards, runs, leaves }
             }
             // A search reads for itself what it isn't given.
             Call::Directories { .. } => Reply::Directories { view, outlines: Vec::new(), cost },
@@ -81,18 +80,25 @@ impl Image {
             _ => return Err(Problem::ReadOnly.into()),
         })
     }
+}
 
-    /// Those that a reader of `keys` must lay over the main tree, oldest first.
-    fn runs(&self, keys: &KeyRange) -> impl Iterator<Item = RunRef> {
-        let main = &self.catalog.main;
-        let after = main.shards_of(keys).iter().map(|shard| main.merge_point(shard)).min();
-        self.catalog.runs_after(after.unwrap_or_default()).flat_map(|(commit, run)| {
-            let touches = run.touches_within(keys).iter();
-            touches.map(|touch| RunRef {
-                commit: *commit,
-                root: run.root,
-                range: range::clip(&touch.keys, keys),
-            })
-        })
+/// Where the items of `ranges` are.
+pub fn layers_of(catalog: &Catalog, ranges: &[KeyRange]) -> Layers {
+    let places = BTreeSet::from_iter(ranges.iter().flat_map(|keys| catalog.main.places_of(keys)));
+    let shards = places.into_iter().map(|place| catalog.main.shards[place].clone()).collect();
+    Layers {
+        shards,
+        runs: ranges.iter().flat_map(|keys| runs_of(catalog, keys)).collect(),
+        leaves: Vec::new(),
     }
+}
+
+/// Those that a reader of `keys` must lay over the main tree, oldest first.
+fn runs_of(catalog: &Catalog, keys: &KeyRange) -> impl Iterator<Item = RunRef> {
+    let main = &catalog.main;
+    let after = main.shards_of(keys).iter().map(|shard| main.merge_point(shard)).min();
+    catalog.runs_after(after.unwrap_or_default()).flat_map(|(commit, run)| {
+        let touches = run.touches_within(keys).iter();
+        touches.map(|touch| RunRef { commit: *commit, root: run.root, range: range::clip(&touch.keys, keys) })
+    })
 }

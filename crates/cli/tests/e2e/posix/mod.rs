@@ -114,6 +114,11 @@ scenarios! {
         a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
         a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
     }
+    feed {
+        the_lines_lead_from_any_snapshot_to_any_other_for_any_user_and_directory: "--nodes 2 --servers 1",
+        each_change_is_one_line_up_to_the_present_and_bad_input_is_refused: "--nodes 2 --servers 1 --size 256MiB --set commit_interval=1h",
+        a_follower_has_no_gap_or_repeat_across_failovers_and_a_pause: "--nodes 2",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",

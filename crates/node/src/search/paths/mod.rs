@@ -22,7 +22,7 @@ use shoal_format::{Ino, Key, KeyRange, TreeVersion};
 use shoal_tree::{Detail, Layers};
 use smallvec::SmallVec;
 
-use self::trial::Facts;
+pub use self::trial::Facts;
 use super::found::{Found, PathId};
 use super::metered::Metered;
 use super::sifter::Sifter;

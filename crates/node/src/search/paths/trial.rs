@@ -21,10 +21,10 @@ const RANGES_AT_ONCE: usize = 32;
 
 /// What a filter and the columns need to know of a file, but for its names.
 pub struct Facts {
-    ino: Ino,
-    stat: Stat,
+    pub ino: Ino,
+    pub stat: Stat,
     /// Those with the wanted keys. `None` if the caller may not read them.
-    tags: Option<Vec<Tag>>,
+    pub tags: Option<Vec<Tag>>,
 }
 
 impl Facts {

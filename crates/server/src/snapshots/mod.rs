@@ -2,6 +2,8 @@
 //!
 //! A snapshot holds only commits, so every node commits first. Nodes cache the list, so all are told of a change before its caller is.
 
+mod temporary;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -29,6 +31,7 @@ pub struct Snapshotter {
     pub journal: Arc<Journal>,
     pub allocator: Arc<Allocator>,
     pub members: Arc<Members>,
+    pub holds: tokio::sync::Mutex<temporary::Holds>,
 }
 
 impl Snapshotter {
@@ -39,8 +42,14 @@ impl Snapshotter {
             Request::List => {}
             Request::Create { name, token } => self.create(name, Maker::Call { token }).await?,
             Request::Delete(id) => self.delete(id).await,
+            Request::Take { token, after } => return Ok(Vec::from_iter(self.take(token, after).await?)),
+            Request::Renew { token, id } => return Ok(Vec::from_iter(self.renew(token, id).await)),
+            Request::Release { token } => {
+                self.release(token).await;
+                return Ok(Vec::new());
+            }
         }
-        Ok(self.list().live().cloned().collect())
+        Ok(self.list().live().filter(|it| !it.is_temporary()).cloned().collect())
     }
 
     fn list(&self) -> Snapshots {

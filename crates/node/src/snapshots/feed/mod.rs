@@ -1,0 +1,146 @@
+//! The changes between two snapshots, as one caller sees them from one directory.
+//!
+//! [`shoal_tree::diff`] gives the items that differ. Each of their files is looked at in both snapshots (`side`), and its
+//! names that the caller could find there are compared (`round`). The live volume is read as a temporary snapshot,
+//! and following it is one such *round* after another, each from the snapshot where the last ended. So no failure can
+//! cause a gap or a repeat.
+
+mod round;
+mod side;
+
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use serde::{Deserialize, Serialize};
+use shoal_format::snapshot::Problem;
+use shoal_format::{Filter, Ino};
+
+use self::round::Round;
+use self::side::Side;
+use crate::{Caller, Error, Node, Result};
+
+/// How often a follower that has caught up asks for more.
+const POLL: Duration = Duration::from_millis(100);
+
+/// Which changes are wanted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ChangeQuery {
+    /// A snapshot's name.
+    pub since: String,
+    pub until: Until,
+    /// Only those of files that match, before the change or after it.
+    pub filter: Option<Filter>,
+    /// Whether a directory counts as modified when only its `mtime` has changed, as it does with each of its entries.
+    pub directory_times: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Until {
+    Snapshot(String),
+    Now,
+    /// The feed never ends.
+    Follow,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
+pub enum ChangeKind {
+    Created,
+    Modified,
+    Moved,
+    Deleted,
+}
+
+/// What has become of one of a file's names.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    pub kind: ChangeKind,
+    pub ino: Ino,
+    /// Where it is afterwards, or where a deleted one was before.
+    pub path: Vec<u8>,
+    /// Where a moved one was before.
+    pub old_path: Option<Vec<u8>>,
+    /// Whether a modified file has been written or resized.
+    pub contents: bool,
+    /// Whether the file matches afterwards, if there is a filter.
+    pub matches: Option<bool>,
+    /// The round's number, from 0. The changes of one round take effect together.
+    pub round: u64,
+}
+
+/// What stays the same from round to round.
+struct Viewer {
+    node: Node,
+    query: ChangeQuery,
+    top: Ino,
+    caller: Caller,
+}
+
+/// After an error, or a call that was dropped half way, it is of no further use.
+pub struct Feed {
+    viewer: Viewer,
+    round: Round,
+}
+
+impl Node {
+    /// The changes beneath the directory `top`, to the names that `caller` could find from there.
+    pub async fn changes(&self, query: ChangeQuery, top: Ino, caller: Caller) -> Result<Feed> {
+        if self.core.image.is_some() {
+            return Err(Error::Invalid(
+                "changes are listed from a live directory, not from one in a snapshot",
+            ));
+        }
+        let first = Side::named(self, &query.since).await?;
+        let second = match &query.until {
+            Until::Snapshot(name) => Side::named(self, name).await?,
+            Until::Now | Until::Follow => Side::temporary(self, self.temporary_snapshot().await?).await?,
+        };
+        let viewer = Viewer { node: self.clone(), query, top, caller };
+        for side in [&first, &second] {
+            side.check_way_to_top(&viewer).await?;
+        }
+        Ok(Feed { round: Round::new(0, [first, second]), viewer })
+    }
+}
+
+impl Feed {
+    /// At least one change, or `None` once there are no more.
+    pub async fn next(&mut self) -> Result<Option<Vec<Changed>>> {
+        loop {
+            match self.round.step(&self.viewer).await {
+                Ok(Some(none)) if none.is_empty() => shoal_env::yield_now().await,
+                Ok(None) if self.viewer.query.until == Until::Follow => self.next_round().await?,
+                Err(error @ Error::Disk(_)) => {
+                    for side in &self.round.sides {
+                        side.check_kept(&self.viewer.node).await?;
+                    }
+                    return Err(error);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub fn into_stream(self) -> BoxStream<'static, Result<Vec<Changed>>> {
+        Box::pin(stream::try_unfold(self, |mut feed| async move {
+            Ok(feed.next().await?.map(|some| (some, feed)))
+        }))
+    }
+
+    async fn next_round(&mut self) -> Result<()> {
+        let ([passed, reached], node) = (&mut self.round.sides, &self.viewer.node);
+        passed.release();
+        let later = loop {
+            match node.take_temporary(Some(reached.catalog.last_commit)).await {
+                Ok(Some(later)) => break later,
+                Ok(None)
+                | Err(Error::Snapshot(Problem::NoSpace | Problem::TooMany | Problem::TooManyReaders)) => {
+                    node.env().sleep(POLL).await
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        self.round.go_on_to(Side::temporary(node, later).await?);
+        Ok(())
+    }
+}

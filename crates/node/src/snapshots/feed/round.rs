@@ -1,0 +1,290 @@
+//! From the items that differ between two snapshots to changes of names.
+//!
+//! A name is a directory's inode and some bytes, so nothing changes beneath a directory that moves. But one that the caller can
+//! get into in only one snapshot brings its contents with it, or takes them away. Those are listed last.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use roaring::RoaringTreemap;
+use shoal_format::inode::Inode;
+use shoal_format::inode::InodeRef;
+use shoal_format::item::Entry;
+use shoal_format::key::range;
+use shoal_format::limits::SPAN_BYTES;
+use shoal_format::{Ino, KeyRange, Kind};
+use shoal_tree::Difference;
+
+use super::side::{Link, Side};
+use super::{ChangeKind, Changed, Viewer};
+use crate::Result;
+
+/// The files whose directories are read together.
+const BATCH: usize = 4096;
+/// The files whose further items are read together. Each may have 65,000 names.
+const FILES_AT_ONCE: usize = 16;
+/// A batch ends early once its files have so many names.
+const MAX_LINKS: usize = 128 << 10;
+/// No more changes are given at once when their paths take this much.
+const PATH_BYTES: usize = 1 << 20;
+
+pub struct Round {
+    number: u64,
+    pub sides: [Side; 2],
+    differences: BoxStream<'static, shoal_disk::Result<Vec<Difference>>>,
+    /// In order of inode. Only the last may have further differences.
+    waiting: VecDeque<Delta>,
+    /// The files that have been dealt with, unless the caller sees everything.
+    done: RoaringTreemap,
+    /// The entries yet to be listed of directories that are open on only one side, and that side.
+    one_sided: Vec<(usize, KeyRange)>,
+    unspelled: VecDeque<Line>,
+}
+
+/// Which of one file's items differ.
+#[derive(Default)]
+struct Delta {
+    ino: Ino,
+    /// `None` if it is the same on both sides.
+    inodes: Option<[Option<Bytes>; 2]>,
+    first_span: Option<u64>,
+    has_xattrs: bool,
+    has_stamps: bool,
+}
+
+/// A file on one side. Without a name it has no inode here.
+#[derive(Default)]
+struct Version {
+    inode: Option<Inode>,
+    links: Vec<Link>,
+    matches: bool,
+}
+
+/// A change without its paths, which may be megabytes long.
+struct Line {
+    change: Changed,
+    /// Before and after.
+    links: [Option<Link>; 2],
+}
+
+fn differences(sides: &[Side; 2]) -> BoxStream<'static, shoal_disk::Result<Vec<Difference>>> {
+    shoal_tree::diff(&sides[0].volume, sides.each_ref().map(|side| side.catalog.clone())).fuse().boxed()
+}
+
+impl Viewer {
+    fn sees_all(&self) -> bool {
+        self.top == Ino::ROOT && self.caller.reads_everything && self.caller.covered.is_empty()
+    }
+}
+
+impl Round {
+    pub fn new(number: u64, sides: [Side; 2]) -> Self {
+        let (waiting, done, one_sided, unspelled) = Default::default();
+        Self { number, differences: differences(&sides), sides, waiting, done, one_sided, unspelled }
+    }
+
+    /// Once it has ended, begins the next.
+    pub fn go_on_to(&mut self, later: Side) {
+        self.sides[0] = std::mem::replace(&mut self.sides[1], later);
+        (self.number, self.differences) = (self.number + 1, differences(&self.sides));
+        self.done.clear();
+    }
+
+    /// The next changes, which may be none. `None` at the end.
+    pub async fn step(&mut self, viewer: &Viewer) -> Result<Option<Vec<Changed>>> {
+        if self.unspelled.is_empty() {
+            self.gather().await?;
+            if self.waiting.is_empty() {
+                return Ok((!self.one_sided.is_empty()).then(Vec::new));
+            }
+            self.judge_batch(viewer).await?;
+        }
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        while bytes < PATH_BYTES
+            && let Some(Line { change, links }) = self.unspelled.pop_front()
+        {
+            let path = |side: usize| Some(self.sides[side].path(viewer.top, links[side].as_ref()?));
+            let (path, old_path) = match [0, 1].map(path) {
+                [old, Some(new)] => (new, old),
+                [old, None] => (old.unwrap_or_default(), None),
+            };
+            bytes += path.len() + old_path.as_ref().map_or(0, Vec::len);
+            changes.push(Changed { path, old_path, ..change });
+        }
+        Ok(Some(changes))
+    }
+
+    /// Afterwards the first [`BATCH`] that wait are whole.
+    async fn gather(&mut self) -> Result<()> {
+        while self.waiting.len() <= BATCH
+            && let Some(differences) = self.differences.try_next().await?
+        {
+            for Difference { key, values } in differences {
+                if self.waiting.back().is_none_or(|last| last.ino != key.ino) {
+                    self.waiting.push_back(Delta { ino: key.ino, ..Delta::default() });
+                }
+                let delta = self.waiting.back_mut().expect("there is one now");
+                match key.kind {
+                    Kind::Inode => delta.inodes = Some(values),
+                    Kind::Span => delta.first_span = delta.first_span.or(Some(key.as_span()?)),
+                    Kind::Xattr => delta.has_xattrs = true,
+                    Kind::Stamp => delta.has_stamps = true,
+                    _ => {}
+                }
+            }
+            shoal_env::yield_now().await;
+        }
+        if self.waiting.is_empty() {
+            let mut dirs = self.one_sided.split_off(self.one_sided.len().saturating_sub(FILES_AT_ONCE));
+            let scans =
+                Vec::from_iter(dirs.iter_mut().map(|(side, keys)| self.sides[*side].scan_front(keys)));
+            let mut inos = BTreeSet::new();
+            for (_, entry) in try_join_all(scans).await?.into_iter().flatten() {
+                inos.extend(Some(Entry::decode(&entry)?.ino).filter(|ino| !self.done.contains(ino.0)));
+            }
+            self.waiting.extend(inos.into_iter().map(|ino| Delta { ino, ..Delta::default() }));
+            self.one_sided.extend(dirs.into_iter().filter(|(_, keys)| !keys.is_empty()));
+        }
+        Ok(())
+    }
+
+    async fn judge_batch(&mut self, viewer: &Viewer) -> Result<()> {
+        let mut files = self.read_batch(viewer).await?;
+        let dirs = |side: usize| {
+            let parents = files.iter().flat_map(|(_, versions)| &versions[side].links).map(|(dir, _)| *dir);
+            let dirs = files.iter().filter(|(_, versions)| versions[side].is_dir() && !viewer.sees_all());
+            BTreeSet::from_iter(parents.chain(dirs.map(|(delta, _)| delta.ino)))
+        };
+        let [old, new] = &mut self.sides;
+        try_join(old.load_directories(viewer, dirs(0)), new.load_directories(viewer, dirs(1))).await?;
+
+        for some in files.chunks_mut(FILES_AT_ONCE) {
+            let mut judging = Vec::new();
+            for (delta, versions) in some {
+                for (version, side) in versions.iter_mut().zip(&self.sides) {
+                    version.links.retain(|(dir, _)| side.is_open(*dir));
+                    if viewer.query.filter.is_some() && !version.links.is_empty() {
+                        judging.push(version.try_filter(viewer, side, delta.ino));
+                    }
+                }
+            }
+            try_join_all(judging).await?;
+        }
+        for (delta, versions) in &files {
+            if !viewer.sees_all() {
+                let open = [0, 1].map(|side| versions[side].is_dir() && self.sides[side].is_open(delta.ino));
+                // All that a new directory holds, or a deleted one held, has a name that changed.
+                if open[0] != open[1] && versions.iter().all(Version::is_dir) {
+                    self.one_sided.push((usize::from(open[1]), range::kind(delta.ino, Kind::Entry)));
+                }
+            }
+            if viewer.query.filter.is_none() || versions.iter().any(|version| version.matches) {
+                self.add_lines(viewer, delta, versions);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes files that wait, and reads those that may matter, with all their names.
+    async fn read_batch(&mut self, viewer: &Viewer) -> Result<Vec<(Delta, [Version; 2])>> {
+        let unread = Vec::from_iter(self.waiting.iter_mut().take(BATCH).filter(|it| it.inodes.is_none()));
+        let inos = Vec::from_iter(unread.iter().map(|delta| delta.ino));
+        for (delta, inode) in unread.into_iter().zip(self.sides[1].inodes(&inos).await?) {
+            delta.inodes = Some([inode.clone(), inode]);
+        }
+        let (mut files, mut links) = (Vec::new(), 0);
+        for _ in 0..BATCH {
+            let Some(mut delta) = self.waiting.pop_front_if(|_| links < MAX_LINKS) else { break };
+            if !viewer.sees_all() {
+                self.done.insert(delta.ino.0);
+            }
+            let (inodes, mut matters) = (delta.inodes.take().unwrap_or_default(), false);
+            for inode in inodes.iter().flatten() {
+                let inode = InodeRef::decode(inode)?;
+                matters |= viewer.query.filter.as_ref().is_none_or(|filter| filter.may_accept(&inode))
+                    || !viewer.sees_all() && inode.head().file_type == crate::FileType::Directory;
+                links += if inode.head().has_other_names() { inode.head().nlink as usize } else { 0 };
+            }
+            if matters {
+                let [old, new] = inodes.map(Version::decode);
+                files.push((delta, [old?, new?]));
+            }
+        }
+        for some in files.chunks_mut(FILES_AT_ONCE) {
+            let mut reading = Vec::new();
+            for (delta, versions) in some {
+                let named = versions.iter_mut().zip(&self.sides).filter(|(it, _)| it.inode.is_some());
+                reading.extend(named.map(|(version, side)| version.read_links(viewer, side, delta.ino)));
+            }
+            try_join_all(reading).await?;
+        }
+        Ok(files)
+    }
+
+    fn add_lines(&mut self, viewer: &Viewer, delta: &Delta, [old, new]: &[Version; 2]) {
+        let (ino, round, matches) =
+            (delta.ino, self.number, viewer.query.filter.as_ref().map(|_| new.matches));
+        let mut add = |kind, contents, links: [Option<&Link>; 2]| {
+            let change = Changed { kind, ino, path: Vec::new(), old_path: None, contents, matches, round };
+            self.unspelled.push_back(Line { change, links: links.map(Option::<&Link>::cloned) });
+        };
+        let mut gone = old.links.iter().filter(|link| new.links.binary_search(link).is_err());
+        let change =
+            old.inode.as_ref().zip(new.inode.as_ref()).and_then(|both| delta.modification(viewer, both));
+        for link in &new.links {
+            if old.links.binary_search(link).is_err() {
+                let Some(former) = gone.next() else {
+                    add(ChangeKind::Created, false, [None, Some(link)]);
+                    continue;
+                };
+                add(ChangeKind::Moved, false, [Some(former), Some(link)]);
+            }
+            change.into_iter().for_each(|contents| add(ChangeKind::Modified, contents, [None, Some(link)]));
+        }
+        gone.for_each(|link| add(ChangeKind::Deleted, false, [Some(link), None]));
+    }
+}
+
+impl Delta {
+    /// `None` if no more than its names have changed, and else whether its contents have.
+    fn modification(&self, viewer: &Viewer, (old, new): (&Inode, &Inode)) -> Option<bool> {
+        // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
+        let contents = (old.size, &old.inline) != (new.size, &new.inline)
+            || self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES));
+        let has_new_time = old.mtime != new.mtime || self.has_stamps;
+        let is_modified = contents
+            || has_new_time && (!new.is_dir() || viewer.query.directory_times)
+            || (old.mode, old.uid, old.gid, old.atime) != (new.mode, new.uid, new.gid, new.atime)
+            || self.has_xattrs
+            || BTreeSet::from_iter(old.xattrs.iter()) != BTreeSet::from_iter(new.xattrs.iter());
+        is_modified.then_some(contents)
+    }
+}
+
+impl Version {
+    fn decode(inode: Option<Bytes>) -> Result<Self> {
+        let inode = inode.map(|inode| Inode::decode(&inode)).transpose()?;
+        Ok(Self { inode: inode.filter(|inode| inode.nlink > 0), ..Self::default() })
+    }
+
+    fn is_dir(&self) -> bool {
+        self.inode.as_ref().is_some_and(Inode::is_dir)
+    }
+
+    async fn read_links(&mut self, viewer: &Viewer, side: &Side, ino: Ino) -> Result<()> {
+        if let Some(inode) = &self.inode {
+            self.links = side.links(viewer.top, ino, inode).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_filter(&mut self, viewer: &Viewer, side: &Side, ino: Ino) -> Result<()> {
+        if let Some((inode, filter)) = self.inode.as_ref().zip(viewer.query.filter.as_ref()) {
+            self.matches = side.matches(&viewer.caller, filter, ino, inode, &self.links).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,260 @@
+//! One of the two snapshots that are compared: its files, and which of their names the caller could find.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_disk::Volume;
+use shoal_disk::recover::read_image;
+use shoal_format::catalog::Catalog;
+use shoal_format::filter::Stat;
+use shoal_format::inode::{ACCESS_ACL, Inode};
+use shoal_format::item::Stamp;
+use shoal_format::key::range;
+use shoal_format::limits::MAX_SEARCH_DEPTH;
+use shoal_format::pieces::{self, PIECE_BYTES};
+use shoal_format::snapshot::{Problem, Snapshot};
+use shoal_format::tag::XATTR_PREFIX;
+use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Malformed, SnapshotId, Tag};
+use shoal_tree::{Layers, Reach};
+use smallvec::SmallVec;
+
+use super::Viewer;
+use crate::search::Facts;
+use crate::snapshots::Temporary;
+use crate::snapshots::view::layers_of;
+use crate::{Caller, Error, Node, Result};
+
+/// Directories are forgotten between batches once there are so many.
+const KEPT_DIRECTORIES: usize = 64 << 10;
+const BROKEN: Malformed = Malformed("chain of directories");
+
+/// A directory, and a name in it. The top itself is `.` in itself.
+pub type Link = (Ino, SmallVec<[u8; 32]>);
+
+pub struct Side {
+    id: SnapshotId,
+    temporary: Option<Temporary>,
+    pub volume: Volume,
+    pub catalog: Arc<Catalog>,
+    /// With each directory, all above it, up to the top or the root.
+    dirs: BTreeMap<Ino, Directory>,
+}
+
+struct Directory {
+    link: Link,
+    /// Whether the caller's `find` would get into it from the top.
+    is_open: bool,
+}
+
+impl Side {
+    pub async fn named(node: &Node, name: &str) -> Result<Self> {
+        let (id, all) = (node.find_snapshot(name).await?, node.known_snapshots().await?);
+        Self::read(node, all.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await
+    }
+
+    pub async fn temporary(node: &Node, temporary: Temporary) -> Result<Self> {
+        let side = Self::read(node, &temporary.snapshot).await?;
+        Ok(Self { temporary: Some(temporary), ..side })
+    }
+
+    async fn read(node: &Node, snapshot: &Snapshot) -> Result<Self> {
+        let volume = node.core.volume.clone();
+        let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog);
+        Ok(Self { id: snapshot.id, temporary: None, volume, catalog, dirs: BTreeMap::new() })
+    }
+
+    /// It will be read no more.
+    pub fn release(&mut self) {
+        self.temporary = None;
+    }
+
+    /// Tells blocks that were reused from damage.
+    pub async fn check_kept(&self, node: &Node) -> Result<()> {
+        match &self.temporary {
+            Some(temporary) if temporary.is_deleted().await? => Err(Problem::HoldLost.into()),
+            None if node.snapshots().await?.iter().all(|it| it.id != self.id) => Err(Problem::Deleted.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The caller has the live directory open. That says nothing of whether it could get there under `.snapshots`.
+    pub async fn check_way_to_top(&self, Viewer { top, caller, .. }: &Viewer) -> Result<()> {
+        let mut at = *top;
+        for _ in 0..MAX_SEARCH_DEPTH {
+            let Some(inode) = self.inodes(&[at]).await?.remove(0) else { return Ok(()) };
+            let inode = Inode::decode(&inode)?;
+            if at != *top && !self.allows(caller, &[Caller::SEARCH], at, &inode).await? {
+                return Err(Error::Denied);
+            } else if at == Ino::ROOT || caller.reads_everything || self.temporary.is_some() {
+                return Ok(());
+            }
+            at = inode.parent;
+        }
+        Err(Error::TooDeep(*top))
+    }
+
+    fn layers(&self, keys: &KeyRange) -> Layers {
+        layers_of(&self.catalog, std::slice::from_ref(keys))
+    }
+
+    /// `inos` are sorted.
+    pub async fn inodes(&self, inos: &[Ino]) -> Result<Vec<Option<Bytes>>> {
+        let keys = Vec::from_iter(inos.iter().copied().map(Key::inode));
+        let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(Vec::new()) };
+        Ok(self.layers(&(first.clone()..last.next())).get_scattered(&self.volume, &keys).await?)
+    }
+
+    /// Takes some items off the front of `keys`.
+    pub async fn scan_front(&self, keys: &mut KeyRange) -> Result<Vec<(Key, Arc<[u8]>)>> {
+        let (covered, items) = self.layers(keys).scan_far(&self.volume, keys.clone(), Reach::SCAN).await?;
+        keys.start = covered.end;
+        Ok(items)
+    }
+
+    async fn scan(&self, mut keys: KeyRange) -> Result<Vec<(Key, Arc<[u8]>)>> {
+        let mut items = Vec::new();
+        while !keys.is_empty() {
+            items.extend(Box::pin(self.scan_front(&mut keys)).await?);
+        }
+        Ok(items)
+    }
+
+    async fn xattr(&self, ino: Ino, inode: &Inode, name: &[u8]) -> Result<Option<Vec<u8>>> {
+        let inline = inode.xattrs.get(name);
+        if inline.is_some() || inode.spilled_names == 0 {
+            return Ok(inline.map(Vec::from));
+        }
+        let mut items = self.scan(Key::xattr(ino, name).only()).await?;
+        if items.first().is_some_and(|(_, first)| first.len() == PIECE_BYTES) {
+            items.extend(self.scan(pieces::later_range(ino, name)).await?);
+        }
+        Ok((!items.is_empty()).then(|| items.iter().flat_map(|(_, piece)| piece.iter().copied()).collect()))
+    }
+
+    /// The kernel is asked for each right by itself, so different entries of an ACL may grant them.
+    async fn allows(&self, caller: &Caller, rights: &[u16], ino: Ino, inode: &Inode) -> Result<bool> {
+        if caller.reads_everything {
+            return Ok(true);
+        }
+        let acl = self.xattr(ino, inode, ACCESS_ACL).await?;
+        Ok(rights.iter().all(|right| caller.may(*right, inode, acl.as_deref())))
+    }
+
+    /// All of a file's names, sorted.
+    pub async fn links(&self, top: Ino, ino: Ino, inode: &Inode) -> Result<Vec<Link>> {
+        if ino == top || ino == Ino::ROOT {
+            return Ok(Vec::from_iter((ino == top).then(|| (top, b"."[..].into()))));
+        }
+        let mut links = vec![(inode.parent, inode.name.clone())];
+        if inode.nlink > 1 && !inode.is_dir() {
+            for (key, _) in self.scan(range::kind(ino, Kind::Link)).await? {
+                links.push(key.as_link().map(|(dir, name)| (dir, name.into()))?);
+            }
+            links.sort();
+        }
+        Ok(links)
+    }
+
+    /// Whether a search would find the file, if the caller could reach just these of its names.
+    pub async fn matches(
+        &self,
+        caller: &Caller,
+        filter: &Filter,
+        ino: Ino,
+        inode: &Inode,
+        links: &[Link],
+    ) -> Result<bool> {
+        let Inode { file_type, size, uid, mut mtime, .. } = *inode;
+        if inode.is_dir() && filter.comparisons().next().is_some() {
+            let stamps = self.scan(range::kind(ino, Kind::Stamp)).await?;
+            let stamps =
+                stamps.iter().map(|(_, stamp)| Stamp::decode(stamp)).collect::<Result<Vec<_>, _>>()?;
+            mtime = Stamp::time_of_all(&stamps).unwrap_or(mtime);
+        }
+        let mut tags = Vec::new();
+        for name in BTreeSet::from_iter(filter.tag_keys().map(|key| [XATTR_PREFIX, key].concat())) {
+            let value = self.xattr(ino, inode, &name).await?;
+            tags.extend(value.and_then(|value| Tag::of_xattr(&name, &value)?.ok()));
+        }
+        let tags = self.allows(caller, &[Caller::READ], ino, inode).await?.then_some(tags);
+        let facts = Facts { ino, stat: Stat { file_type, size, uid, mtime: Some(mtime) }, tags };
+        Ok(facts.verdict(filter, |pattern| Some(links.iter().any(|(_, name)| pattern.matches(name))))
+            == Some(true))
+    }
+
+    /// Afterwards [`Side::is_open`] and [`Side::path`] know of these directories, and perhaps of no others.
+    pub async fn load_directories(&mut self, viewer: &Viewer, mut level: BTreeSet<Ino>) -> Result<()> {
+        if self.dirs.len() > KEPT_DIRECTORIES {
+            self.dirs.clear();
+        }
+        // Each of these is open if the one above it is.
+        let mut new = BTreeMap::new();
+        loop {
+            level.retain(|dir| !self.dirs.contains_key(dir) && !new.contains_key(dir));
+            let dirs = Vec::from_iter(std::mem::take(&mut level));
+            if dirs.is_empty() {
+                break;
+            }
+            let covered = viewer.covered_among(&dirs).await?;
+            for (&dir, inode) in dirs.iter().zip(self.inodes(&dirs).await?) {
+                let inode = Inode::decode(&inode.ok_or(BROKEN)?)?;
+                let is_open = !covered.contains(&dir)
+                    && self.allows(&viewer.caller, &[Caller::READ, Caller::SEARCH], dir, &inode).await?;
+                let link = (inode.parent, inode.name);
+                if !is_open || dir == viewer.top || dir == Ino::ROOT {
+                    self.dirs.insert(dir, Directory { link, is_open: is_open && dir == viewer.top });
+                } else {
+                    level.insert(link.0);
+                    new.insert(dir, link);
+                }
+            }
+        }
+        while let Some(lowest) = new.pop_last() {
+            let mut chain = vec![lowest];
+            while let Some(above) = chain.last().and_then(|(_, link)| new.remove_entry(&link.0)) {
+                chain.push(above);
+            }
+            for (dir, link) in chain.into_iter().rev() {
+                let is_open = self.dirs.get(&link.0).ok_or(BROKEN)?.is_open;
+                self.dirs.insert(dir, Directory { link, is_open });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_open(&self, dir: Ino) -> bool {
+        self.dirs[&dir].is_open
+    }
+
+    /// For a name in an open directory.
+    pub fn path(&self, top: Ino, link: &Link) -> Vec<u8> {
+        let upwards =
+            std::iter::successors(Some(link), |(dir, _)| (*dir != top).then(|| &self.dirs[dir].link));
+        let mut names = Vec::from_iter(upwards.map(|(_, name)| &name[..]));
+        names.reverse();
+        names.join(&b'/')
+    }
+}
+
+impl Viewer {
+    /// Those that other mounts hide from the caller. Mounts have no past, so this goes by where each directory is now.
+    async fn covered_among(&self, dirs: &[Ino]) -> Result<BTreeSet<Ino>> {
+        if self.caller.covered.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let mut found = [BTreeSet::new(), BTreeSet::new()];
+        for (found, covered) in found.iter_mut().zip([Default::default(), self.caller.covered.clone()]) {
+            let mut search = self.node.paths_of(dirs.to_vec(), self.top, Caller { covered, ..Caller::ROOT });
+            loop {
+                match Box::pin(search.next()).await {
+                    Ok(Some(hits)) => found.extend(hits.iter().map(|hit| hit.ino)),
+                    Ok(None) => break,
+                    Err(Error::Retry) => self.node.env().sleep(super::POLL).await,
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(&found[0] - &found[1])
+    }
+}
