@@ -13,6 +13,7 @@ mod crowds;
 mod declarations;
 mod deleting;
 mod failover;
+mod feed;
 mod fencing;
 mod filling;
 mod followers;
