@@ -106,7 +106,7 @@ LEAST = dict(
 # These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
 RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
         "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount",
-        "snapshot-holds", "snapshot-fixed", "snapshot-lasts"}  # fmt: skip
+        "snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole"}  # fmt: skip
 
 
 @dataclass
@@ -243,7 +243,7 @@ PROFILES = {
                        size="64MiB", stores=1, least_secs=40, seats=(["awaiter"], ["toucher"]), aims=dict(leader=1), faults=dict(kill=1), gap=20, at_once=1),
     "ingests": Profile("library nodes ingest the same names at once", ("python",), is_narrow=True, nodes=2, libraries=3, seats=LIGHT, gap=5, at_once=1,
                        crews=CREWS | {"library": CREWS["library"] | dict(node_ingest_same=40)}, aims=dict(library=2, leader=2, store=1)),
-    "snapshots": Profile("snapshots are made, read and deleted, and space is reused at once", ("snapshot-holds", "snapshot-fixed", "snapshot-lasts"), is_narrow=True, nodes=4, size="1GiB",
+    "snapshots": Profile("snapshots are made, read and deleted, and space is reused at once", ("snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole"), is_narrow=True, nodes=4, size="1GiB",
                          stores=2, settings=SMALL, reaches=("snapshot_bytes_held", "snapshot_bytes_handed_down", "snapshot_bytes_released", "bytes_reused"), gap=4, at_once=1,
                          seats=(BUSY + ["snapshotter"], ["cells", "mapper", "files", "historian"], QUIET, ["snapshotter", "historian"])),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,

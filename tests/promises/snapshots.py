@@ -23,6 +23,24 @@ def names(c: Client) -> list[str]:
     return call["snapshots"]
 
 
+def pool_tags(name: str) -> dict[str, dict[str, str]]:
+    pool = {it: f".snapshots/{name}/pool/{it}" for it in sorted(os.listdir(f".snapshots/{name}/pool"))}
+    return {it: {key: os.getxattr(path, key).decode() for key in os.listxattr(path)} for it, path in pool.items()}
+
+
+def list_changes(c: Client, since: str, until: str) -> None:
+    """Records the names in the pool that are wrong once the lines have been applied."""
+    with c.call("list_changes", snapshots=[since, until]) as call:
+        first, second = pool_tags(since), pool_tags(until)
+        printed = c.shoal("changes", "pool", "--since", since, "--until", until, "--json").splitlines()
+        lines = [it for it in map(json.loads, printed) if it["path"] != "."]
+        gone = {it.get("old_path", it["path"]) for it in lines if it["change"] in ("moved", "deleted")}
+        after: dict[str, Any] = {name: tags for name, tags in first.items() if name not in gone}
+        after |= {it["path"]: first.get(it["old_path"], "none") for it in lines if it["change"] == "moved"}
+        after |= {it["path"]: second.get(it["path"], "none") for it in lines if it["change"] in ("created", "modified")}
+        call["wrong"] = [name for name in {*after, *second} if after.get(name) != second.get(name)]
+
+
 def contents(c: Client, name: str) -> dict[str, Any]:
     """Gives the registers that it has read."""
     top, saw = f".snapshots/{name}", {}
@@ -36,10 +54,9 @@ def contents(c: Client, name: str) -> dict[str, Any]:
         for path, offsets in layout.WORDS.items():
             with open(f"{top}/{path}", "rb") as file:
                 saw |= {f"word:{path}:{at}": int.from_bytes(os.pread(file.fileno(), 8, at), "little") for at in offsets}
-        pool = {it: f"{top}/pool/{it}" for it in sorted(os.listdir(f"{top}/pool"))}
-        tags = {it: {key: os.getxattr(path, key).decode() for key in os.listxattr(path)} for it, path in pool.items()}
+        tags = pool_tags(name)
         call["digest"] = layout.digest(json.dumps([saw, tags], sort_keys=True).encode())
-        call["red"] = [it for it in pool if tags[it].get("user.tag.c") == "red"]
+        call["red"] = [it for it in tags if tags[it].get("user.tag.c") == "red"]
         call["found"] = sorted(c.shoal("search", f"{top}/pool", "c=red").split())
     return saw
 
@@ -58,6 +75,7 @@ def make_snapshot(c: Client) -> None:
 def read_snapshot(c: Client) -> None:
     if those := names(c):
         contents(c, c.random.choice(those))
+        list_changes(c, c.random.choice(those), c.random.choice(those))
 
 
 def read_snapshots(c: Client, _: None) -> None:
@@ -86,6 +104,11 @@ def rules(history: History, tally: Any) -> None:
             tally.check("snapshot-fixed", call["found"] == call["red"], f"a search of {name} differs from its tags", call)
         elif doomed.get(name, NEVER) < call["t1"]:
             call["is_excused"] = any(words in call["err"] for words in OF_DELETED)
+    for call in of("list_changes"):
+        if is_ok(call):
+            tally.check("feed-whole", not call["wrong"], f"the lines leave {call['wrong']} wrong", call)
+        elif any(doomed.get(name, NEVER) < call["t1"] for name in call["snapshots"]):
+            call["is_excused"] = any(words in call["err"] for words in (*OF_DELETED, "no snapshot named"))
     for call in of("delete_snapshot"):
         rivals = [it for it in of("delete_snapshot") if it is not call and it["takes"] == call["takes"]]
         call["is_excused"] = "no snapshot named" in call.get("err", "") and any(it["t0"] < call["t1"] for it in rivals)

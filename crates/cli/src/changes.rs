@@ -32,7 +32,7 @@ pub struct Changes {
     follow: bool,
     #[command(flatten)]
     wanted: Wanted,
-    /// Also list a directory whose modification time alone has changed
+    /// Also list a directory whose times alone have changed, as they do with its entries
     #[arg(long)]
     directory_times: bool,
     /// End the kind of change, and each path, with NUL. A move has its old path first

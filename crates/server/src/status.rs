@@ -106,7 +106,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tags: catalog.ledgers.tags.count.max(0) as u64,
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
-        snapshots: snapshots.live().count() as u64,
+        snapshots: snapshots.live().filter(|it| !it.is_temporary()).count() as u64,
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),

@@ -147,6 +147,11 @@ impl Node {
         found.ok_or_else(|| Problem::Missing(name.into()).into())
     }
 
+    /// Asks the leader. The blocks of one that has been deleted may have been reused, which looks like damage.
+    async fn check_listed(&self, id: SnapshotId) -> Result<()> {
+        Ok(self.snapshots().await?.iter().any(|it| it.id == id).then_some(()).ok_or(Problem::Deleted)?)
+    }
+
     /// A read-only view of a snapshot. It reads and searches as any node does, by the inode numbers of its time.
     pub async fn open_snapshot(&self, id: SnapshotId) -> Result<Node> {
         loop {
@@ -156,8 +161,8 @@ impl Node {
                 return Ok(Node { core, ..self.clone() });
             }
             let image = Box::pin(read_image(&self.core.volume, &list[place])).await;
-            if image.is_err() && self.snapshots().await?.iter().all(|it| it.id != id) {
-                return Err(Problem::Deleted.into());
+            if image.is_err() {
+                self.check_listed(id).await?;
             }
             let view = self.core.view_of(image?.0, self.core.wait(|state| state.life.clone()).await?);
             self.core.with(|State { snapshots, .. }| {

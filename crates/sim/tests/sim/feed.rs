@@ -1,6 +1,6 @@
 //! The changes since a snapshot, and the temporary snapshots that they are read from. The seeds with snapshots judge them too.
 
-use shoal_format::snapshot::{HOLD_TIME, Problem};
+use shoal_format::snapshot::HOLD_TIME;
 use shoal_node::{Feed, Until};
 use shoal_sim::feed::apply;
 use shoal_sim::model::Op;
@@ -49,11 +49,14 @@ fn a_follower_that_lags_through_failovers_misses_nothing_and_repeats_nothing() {
                 _ => restart(cluster, cluster.leader().await.machine),
             }
             reuse_space(&writer).await;
-            assert!((1..=2).contains(&temporary(cluster).await));
+            // A new leader keeps for a while even those that are released.
+            assert!((1..=turn + 1).contains(&temporary(cluster).await));
             paths = apply(paths, &feed.next().await.unwrap().unwrap());
         }
         let last = writer.create_snapshot().await.unwrap();
         assert_eq!(paths, reader.paths_of_snapshot(cluster, &last).await.unwrap());
+        cluster.world.sleep(HOLD_TIME).await;
+        assert_eq!(temporary(cluster).await, 2);
         drop(feed);
         assert_eq!(temporary(cluster).await, 0);
     });

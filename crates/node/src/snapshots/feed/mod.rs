@@ -30,7 +30,7 @@ pub struct ChangeQuery {
     pub until: Until,
     /// Only those of files that match, before the change or after it.
     pub filter: Option<Filter>,
-    /// Whether a directory counts as modified when only its `mtime` has changed, as it does with each of its entries.
+    /// Whether a directory counts as modified when only its `mtime` or `ctime` has changed, as they do with each of its entries.
     pub directory_times: bool,
 }
 

@@ -254,9 +254,13 @@ impl Delta {
         // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
         let contents = (old.size, &old.inline) != (new.size, &new.inline)
             || self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES));
-        let has_new_time = old.mtime != new.mtime || self.has_stamps;
+        let has_new_time = match new.is_dir() {
+            true if !viewer.query.directory_times => false,
+            true => (old.mtime, old.ctime) != (new.mtime, new.ctime) || self.has_stamps,
+            false => old.mtime != new.mtime,
+        };
         let is_modified = contents
-            || has_new_time && (!new.is_dir() || viewer.query.directory_times)
+            || has_new_time
             || (old.mode, old.uid, old.gid, old.atime) != (new.mode, new.uid, new.gid, new.atime)
             || self.has_xattrs
             || BTreeSet::from_iter(old.xattrs.iter()) != BTreeSet::from_iter(new.xattrs.iter());

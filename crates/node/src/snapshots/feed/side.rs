@@ -50,7 +50,11 @@ struct Directory {
 impl Side {
     pub async fn named(node: &Node, name: &str) -> Result<Self> {
         let (id, all) = (node.find_snapshot(name).await?, node.known_snapshots().await?);
-        Self::read(node, all.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await
+        let side = Self::read(node, all.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await;
+        if side.is_err() {
+            node.check_listed(id).await?;
+        }
+        side
     }
 
     pub async fn temporary(node: &Node, temporary: Temporary) -> Result<Self> {
@@ -73,8 +77,8 @@ impl Side {
     pub async fn check_kept(&self, node: &Node) -> Result<()> {
         match &self.temporary {
             Some(temporary) if temporary.is_deleted().await? => Err(Problem::HoldLost.into()),
-            None if node.snapshots().await?.iter().all(|it| it.id != self.id) => Err(Problem::Deleted.into()),
-            _ => Ok(()),
+            Some(_) => Ok(()),
+            None => node.check_listed(self.id).await,
         }
     }
 
