@@ -11,11 +11,11 @@ but needs the cluster's configuration file and keys.
 
 from ._changes import Change, Changes
 from ._contents import Contents
-from ._mount import Mount
+from ._mount import Backup, Mount
 from ._native import QueryError, Search, __version__
 from ._node import Node
 from ._table import Table
 from ._values import Tags, Value
 from ._volume import Snapshot, Volume
 
-__all__ = ["Change", "Changes", "Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]
+__all__ = ["Backup", "Change", "Changes", "Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]

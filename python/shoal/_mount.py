@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import _native
 from ._values import Tags
@@ -69,6 +69,16 @@ class _Paths:
         root = self._top.path() if self._is_tried else self._top.tried_path()
         self._is_tried = True
         return root / os.fsdecode(found)
+
+
+class Backup(NamedTuple):
+    """What `Mount.backup` has done."""
+
+    #: The destination is equal to this one.
+    snapshot: str
+    #: What had to be copied.
+    files: int
+    bytes: int
 
 
 class Mount(Volume[Path]):
@@ -142,6 +152,11 @@ class Mount(Volume[Path]):
             if (status.st_dev, status.st_ino) == (self._device, _ROOT_INODE):
                 return type(self)(top / ".snapshots" / name / root.relative_to(top))
         raise OSError(errno.ENOENT, "the volume's root, which has `.snapshots`, isn't mounted above this directory", str(root))
+
+    def backup(self, dest: AnyPath, *, jobs: int | None = None, quick: bool = False, repair: bool = False) -> Backup:
+        """Makes an ordinary directory equal to a fresh snapshot of this one, as `shoal backup` does. Only root may."""
+        top = self._hold()
+        return Backup(*_native.backup(top.tried_path(), dest, jobs, quick, repair))
 
     def sync(self) -> None:
         top = self._hold()

@@ -3,6 +3,7 @@
 //! Nothing here waits with the GIL held, and none of our threads ever takes it. So Python's other
 //! threads run while we wait, and an interpreter that is busy or exiting holds up nothing in the cluster.
 
+mod backup;
 mod batches;
 mod callback;
 mod changes;
@@ -25,6 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        backup::backup,
         changes::Changes,
         conveyor::Conveyor,
         errors::QueryError,

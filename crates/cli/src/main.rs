@@ -4,6 +4,7 @@
 //! running again, and otherwise 1; but `check` keeps 1 for damage.
 
 mod background;
+mod backup;
 mod change;
 mod changes;
 mod check;
@@ -97,6 +98,8 @@ enum Command {
     Snapshot(snapshot::Snapshot),
     /// Print what has been created, modified, moved or deleted since a snapshot
     Changes(changes::Changes),
+    /// Make an ordinary directory equal to a fresh snapshot, copying only what has changed
+    Backup(backup::Backup),
     /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
     /// Watch all that live, with rates
@@ -160,6 +163,7 @@ impl Command {
             Command::Tags(tags) => tags.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Changes(changes) => changes.run(),
+            Command::Backup(backup) => backup.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),

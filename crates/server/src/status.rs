@@ -95,6 +95,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
+        volume: reporter.prompt_volume.id(),
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),

@@ -119,6 +119,11 @@ scenarios! {
         each_change_is_one_line_up_to_the_present_and_bad_input_is_refused: "--nodes 2 --servers 1 --size 256MiB --set commit_interval=1h",
         a_follower_has_no_gap_or_repeat_across_failovers_and_a_pause: "--nodes 2",
     }
+    backups {
+        a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
+        only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
+        a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",

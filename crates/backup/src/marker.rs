@@ -1,0 +1,124 @@
+//! What a destination knows of itself. It is an attribute of its top directory, since a file would be one too many.
+//!
+//! Its times are by the clock that the destination's file system stamps inodes with.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+use rustix::fs::XattrFlags;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::source::{Identity, Source};
+use crate::tree::{Entry, Time, Tree};
+
+/// Only root can see or set it.
+pub const XATTR: &str = "trusted.shoal.backup";
+/// What was copied in this time before an interruption is compared again.
+const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+/// An attribute has little room.
+const MAX_ATTEMPTS: usize = 16;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Marker {
+    /// Part of the names of this backup's snapshots.
+    pub id: u32,
+    source: Identity,
+    /// The snapshot of the last complete run. The destination is equal to it only while there is no `run`.
+    pub equals: Option<String>,
+    pub run: Option<Run>,
+    /// A whole copy is being made over an earlier backup, so it will meet files that have to go.
+    pub may_remove: bool,
+    /// Whatever last changed before this is as a run has left it.
+    pub verified: Time,
+    pub top_mtime: Time,
+    /// For each attempt at the latest run, when it began, and up to when its work was on the disk.
+    pub synced: Vec<(Time, Time)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Run {
+    pub snapshot: String,
+    /// All that is deleted or moved has left its old place, so another file may be there.
+    pub has_detached: bool,
+}
+
+impl Marker {
+    /// Refuses a destination that is neither empty nor a backup of `source`.
+    pub fn open(copy: &Tree, source: &Source) -> io::Result<Self> {
+        let top = copy.top()?;
+        let earlier = match top.xattr(XATTR.as_bytes()) {
+            Ok(text) => Some(serde_json::from_slice::<Self>(&text)?),
+            Err(Errno::NODATA) => None,
+            Err(Errno::NOTSUP) => {
+                return Err(io::Error::new(
+                    ErrorKind::Unsupported,
+                    "its file system keeps no `trusted` extended attributes",
+                ));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let refusal = |why| Err(io::Error::new(ErrorKind::AlreadyExists, why));
+        let new = |id| Ok(Self { id, source: source.identity, ..Self::default() });
+        match (earlier, top.names()?.is_empty()) {
+            (Some(own), true) if own.source == source.identity => new(own.id),
+            (Some(own), false) if own.source == source.identity => Ok(own),
+            (_, true) => new(rand::random()),
+            (Some(_), false) => refusal("it holds a backup of another volume or directory"),
+            (None, false) => refusal("it is neither empty nor an earlier backup; name a new directory"),
+        }
+    }
+
+    /// Durably. Gives the present time.
+    pub fn save(&self, copy: &Tree) -> io::Result<Time> {
+        let top = File::open(copy.top()?.path())?;
+        rustix::fs::fsetxattr(&top, XATTR, &serde_json::to_vec(self)?, XattrFlags::empty())?;
+        // Setting the value that an attribute has needn't count as a change.
+        top.set_permissions(top.metadata()?.permissions())?;
+        top.sync_all()?;
+        Ok(copy.top()?.ctime())
+    }
+
+    /// A time after that of all changes so far, and not after that of any later one.
+    pub fn next_tick(&self, copy: &Tree) -> io::Result<Time> {
+        let first = self.save(copy)?;
+        loop {
+            std::thread::sleep(Duration::from_millis(2));
+            match self.save(copy)? {
+                now if now != first => return Ok(now),
+                _ => {}
+            }
+        }
+    }
+
+    /// Saves itself, and then records from time to time how much of `work` is on the disk.
+    pub fn syncing(&mut self, copy: &Tree, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let (began, (working, ended)) = (self.next_tick(copy)?, channel::<()>());
+        self.synced.truncate(MAX_ATTEMPTS - 1);
+        self.synced.insert(0, (began, began));
+        std::thread::scope(|scope| {
+            let syncer = scope.spawn(move || {
+                loop {
+                    let is_last = ended.recv_timeout(SYNC_INTERVAL) != Err(RecvTimeoutError::Timeout);
+                    let now = self.next_tick(copy)?;
+                    copy.sync()?;
+                    self.synced[0].1 = now;
+                    self.save(copy)?;
+                    if is_last {
+                        return Ok(());
+                    }
+                }
+            });
+            let outcome = work();
+            drop(working);
+            outcome.and(syncer.join().expect("it doesn't panic"))
+        })
+    }
+
+    /// Whether the latest run made this file, and has it on the disk as it is now.
+    pub fn vouches_for(&self, file: &Entry) -> bool {
+        self.synced.iter().any(|(began, synced)| file.birth() >= Some(*began) && file.ctime() < *synced)
+    }
+}

@@ -1,0 +1,113 @@
+//! The directory that is backed up, and this backup's snapshots of it.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use shoal_format::snapshot::DIRECTORY;
+use shoal_format::{Ino, VolumeId};
+use shoal_node::{ChangeQuery, Changed, Until};
+
+use crate::copy::Copier;
+use crate::marker::Marker;
+use crate::tree::{Entry, Tree};
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    volume: VolumeId,
+    directory: Ino,
+}
+
+pub struct Source {
+    top: Entry,
+    /// The volume's root.
+    root: PathBuf,
+    pub identity: Identity,
+}
+
+/// The paths beneath `dir` of each of these files.
+pub fn paths_of(dir: &Entry, inos: impl IntoIterator<Item = Ino>) -> io::Result<BTreeMap<Ino, Vec<Vec<u8>>>> {
+    let mut paths = BTreeMap::<_, Vec<_>>::new();
+    for hits in shoal_fuse::paths_of(&dir.path(), inos)? {
+        hits?.into_iter().for_each(|hit| paths.entry(hit.ino).or_default().push(hit.path));
+    }
+    Ok(paths)
+}
+
+fn prefix(marker: &Marker) -> String {
+    format!("backup-{:08x}-", marker.id)
+}
+
+impl Source {
+    pub fn open(mount: &Path) -> io::Result<Self> {
+        let (top, absolute) = (Tree::open(mount)?.top()?, mount.canonicalize()?);
+        let identity =
+            Identity { volume: shoal_fuse::status(&top.path())?.volume, directory: Ino(top.status.ino()) };
+        if shoal_fuse::is_in_snapshots(identity.directory) {
+            return Err(io::Error::new(
+                ErrorKind::InvalidInput,
+                "a backup is made of a live directory, not of one in a snapshot",
+            ));
+        }
+        let device = top.status.dev();
+        let is_root =
+            |path: &&Path| path.metadata().is_ok_and(|it| (it.dev(), Ino(it.ino())) == (device, Ino::ROOT));
+        let no_root = "the volume's root, which has `.snapshots`, isn't mounted above this directory";
+        let root = absolute.ancestors().find(is_root).ok_or(io::Error::new(ErrorKind::NotFound, no_root))?;
+        Ok(Self { top, root: root.into(), identity })
+    }
+
+    pub fn shares_volume_with(&self, dir: &Path) -> bool {
+        shoal_fuse::status(dir).is_ok_and(|status| status.volume == self.identity.volume)
+    }
+
+    pub fn snapshots(&self) -> io::Result<Vec<String>> {
+        Ok(shoal_fuse::snapshots(&self.top.path())?.into_iter().map(|it| it.name).collect())
+    }
+
+    pub fn create_snapshot(&self, marker: &Marker) -> io::Result<String> {
+        let name = format!("{}{}", prefix(marker), humantime::format_rfc3339_millis(SystemTime::now()))
+            .replace(':', "");
+        shoal_fuse::create_snapshot(&self.top.path(), &name).map(|()| name)
+    }
+
+    /// All of this backup's, but for the one that it is equal to.
+    pub fn delete_snapshots(&self, marker: &Marker) -> io::Result<()> {
+        let is_spent =
+            |name: &&String| name.starts_with(&prefix(marker)) && marker.equals.as_ref() != Some(name);
+        self.snapshots()?
+            .iter()
+            .filter(is_spent)
+            .try_for_each(|name| shoal_fuse::delete_snapshot(&self.top.path(), name))
+    }
+
+    /// The directory in a snapshot, wherever it was then.
+    pub fn tree(&self, snapshot: &str) -> io::Result<Tree> {
+        let whole = Tree::open(&self.root.join(DIRECTORY).join(snapshot))?;
+        // A snapshot adds the same to all its files' numbers.
+        let root = whole.top()?;
+        let ino = Ino(root.status.ino() - Ino::ROOT.0 + self.identity.directory.0);
+        let path = paths_of(&root, [ino])?.into_values().flatten().next();
+        let path =
+            path.ok_or(io::Error::new(ErrorKind::NotFound, "the directory to back up has been deleted"))?;
+        Tree::open(&whole.at(&path)?.path())
+    }
+
+    pub fn changes(&self, since: &str, until: &str, copier: &Copier) -> io::Result<Vec<Changed>> {
+        let query = ChangeQuery {
+            since: since.into(),
+            until: Until::Snapshot(until.into()),
+            filter: None,
+            directory_times: true,
+        };
+        let mut changes = Vec::new();
+        for batch in shoal_fuse::changes(&self.top.path(), query)? {
+            copier.check_cancelled()?;
+            changes.extend(batch?);
+        }
+        Ok(changes)
+    }
+}
