@@ -61,7 +61,7 @@ impl Marker {
             Err(error) => return Err(error.into()),
         };
         let refusal = |why| Err(io::Error::new(ErrorKind::AlreadyExists, why));
-        let new = |id| Ok(Self { id, source: source.identity, ..Self::default() });
+        let new = |id| Ok(Self { id, source: source.identity.clone(), ..Self::default() });
         match (earlier, top.names()?.is_empty()) {
             (Some(own), true) if own.source == source.identity => new(own.id),
             (Some(own), false) if own.source == source.identity => Ok(own),

@@ -7,17 +7,17 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use shoal_format::Ino;
 use shoal_format::snapshot::DIRECTORY;
-use shoal_format::{Ino, VolumeId};
 use shoal_node::{ChangeQuery, Changed, Until};
 
 use crate::copy::Copier;
 use crate::marker::Marker;
 use crate::tree::{Entry, Tree};
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
-    volume: VolumeId,
+    volume: String,
     directory: Ino,
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Standing;
 use crate::reservation::Traffic;
 use crate::shard::Place;
-use crate::{CommitNo, Incarnation, Ino, Ptr, Term, VolumeId};
+use crate::{CommitNo, Incarnation, Ino, Ptr, Term};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
@@ -33,7 +33,8 @@ pub struct Status {
     pub damage: Vec<DamageStatus>,
     /// By tier. Tier 0 is the chunks.
     pub tiers: Vec<Tier>,
-    pub volume: VolumeId,
+    /// Tells volumes apart. Any user may see it, so it is a one-way hash of the id, which keys the checksums.
+    pub volume: String,
     pub inodes: u64,
     pub tags: u64,
     pub total_bytes: u64,

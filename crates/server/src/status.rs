@@ -8,6 +8,7 @@ use shoal_env::{Env, Instant};
 use shoal_format::spread::Round;
 use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
+use siphasher::sip::SipHasher;
 
 use crate::backlog::Backlog;
 use crate::damaged_data::DamagedData;
@@ -95,7 +96,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
-        volume: reporter.prompt_volume.id(),
+        volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),

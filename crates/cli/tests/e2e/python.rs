@@ -54,3 +54,13 @@ fn package() {
 fn snapshots() {
     run("snapshots", NO_TIMED_COMMITS);
 }
+
+#[test]
+fn changes() {
+    run("changes", "");
+}
+
+#[test]
+fn backup() {
+    run("backup", "");
+}
