@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::executor::block_on;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use pyo3::prelude::*;
 use shoal_format::Ino;
 use shoal_format::snapshot::check_name;
-use shoal_node::{Caller, ChangeQuery, Changed, Feed, Until};
+use shoal_node::{Caller, ChangeQuery, Changed, Until};
 
 use crate::batches::Batches;
 use crate::errors::{io_error, value_error};
@@ -27,11 +27,10 @@ fn open(way: &Way, query: ChangeQuery) -> io::Result<Source> {
     Ok(match way.clone() {
         Way::Mount(root) => Box::new(shoal_fuse::changes(&path_to(&root), query)?),
         Way::Node(node) => {
-            let env = node.env().clone();
-            let feed = stream::once(async move { node.changes(query, Ino::ROOT, Caller::ROOT).await });
-            let mut changes = feed.map_ok(Feed::into_stream).try_flatten().map_err(io_error).boxed();
-            let next =
-                move || block_on(env.timeout(PATIENCE, changes.next())).unwrap_or(Some(Ok(Vec::new())));
+            let mut changes = node.changes(query, Ino::ROOT, Caller::ROOT).map_err(io_error);
+            let next = move || {
+                block_on(node.env().timeout(PATIENCE, changes.next())).unwrap_or(Some(Ok(Vec::new())))
+            };
             Box::new(std::iter::from_fn(next))
         }
     })

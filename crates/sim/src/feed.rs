@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use shoal_format::Ino;
-use shoal_node::{Caller, ChangeKind, ChangeQuery, Changed, Feed, Result, Until};
+use shoal_node::{Caller, ChangeKind, ChangeQuery, Changed, Result, Until};
 
 use crate::audit::reads_of;
 use crate::client::Client;
@@ -48,9 +49,9 @@ pub fn apply(mut before: Paths, round: &[Changed]) -> Paths {
 }
 
 impl Client {
-    pub async fn feed(&self, since: &str, until: Until) -> Result<Feed> {
+    pub fn feed(&self, since: &str, until: Until) -> BoxStream<'static, Result<Vec<Changed>>> {
         let query = ChangeQuery { since: since.into(), until, filter: None, directory_times: false };
-        Box::pin(self.node.changes(query, Ino::ROOT, Caller::ROOT)).await
+        self.node.changes(query, Ino::ROOT, Caller::ROOT)
     }
 
     pub async fn paths_of_snapshot(&self, cluster: &Cluster, name: &str) -> Result<Paths> {
@@ -60,8 +61,7 @@ impl Client {
     pub async fn check_changes(&self, cluster: &Cluster, since: &str, until: &str) -> Result<Vec<Changed>> {
         let (first, second) =
             (self.tree_of_snapshot(cluster, since).await?, self.tree_of_snapshot(cluster, until).await?);
-        let changes =
-            self.feed(since, Until::Snapshot(until.into())).await?.into_stream().try_concat().await?;
+        let changes = self.feed(since, Until::Snapshot(until.into())).try_concat().await?;
         assert!(
             apply(paths_of(&first), &changes) == paths_of(&second),
             "{changes:?} don't lead from {since} to {until}"

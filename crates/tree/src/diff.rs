@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shoal_disk::{Caching, Error, Result, Volume};
+use shoal_env::{Env, Lane};
 use shoal_format::catalog::Catalog;
 use shoal_format::key::range;
 use shoal_format::page::{Page, Reader};
@@ -40,28 +41,34 @@ pub struct Difference {
 }
 
 /// In order of key, in batches that may be empty. The caller sees to it that no block of either state is reused meanwhile.
-pub fn diff(volume: &Volume, states: [Arc<Catalog>; 2]) -> BoxStream<'static, Result<Vec<Difference>>> {
+///
+/// It reads in tasks on `lane`, which finish whether or not the stream is polled. A read that stood still would hold up
+/// everybody who wants the same page from the cache.
+pub fn diff(
+    env: &Env,
+    lane: Lane,
+    volume: &Volume,
+    states: [Arc<Catalog>; 2],
+) -> BoxStream<'static, Result<Vec<Difference>>> {
     let shards = states.iter().flat_map(|state| state.main.shards.iter());
     let starts = BTreeSet::from_iter(shards.map(|shard| shard.keys.start.clone()));
-    let volume = volume.clone();
+    let (volume, planner, comparer) = (volume.clone(), env.clone(), env.clone());
     let begin = move |start: Key| {
-        let stretch = Stretch::at(&volume, &states, &start);
-        async move {
+        let (stretch, env) = (Stretch::at(&volume, &states, &start), planner.clone());
+        planner.start(lane, async move {
             let stretch = Arc::new(stretch?);
             let (first, rest) = stretch.plan(Bounds::of(&stretch.keys)).await?;
-            let later = stream::try_unfold((stretch, rest), |(stretch, rest)| async move {
-                let Some(rest) = rest else { return Ok(None) };
-                let (windows, rest) = stretch.plan(rest).await?;
-                Ok::<_, Error>(Some((windows, (stretch, rest))))
+            let later = stream::try_unfold(rest, move |rest| {
+                let stretch = stretch.clone();
+                let planning = rest.map(|rest| env.start(lane, async move { stretch.plan(rest).await }));
+                OptionFuture::from(planning).map(Option::transpose)
             });
             Ok::<_, Error>(stream::iter([Ok(first)]).chain(later).boxed())
-        }
-        .boxed()
+        })
     };
     let plans = stream::iter(starts).map(begin).buffered(STRETCHES_AT_ONCE).try_flatten();
-    let compare = |window: Window| Ok::<_, Error>(window.compare().boxed());
-    let windows = plans.map_ok(move |windows| stream::iter(windows).map(compare)).try_flatten();
-    windows.try_buffered(WINDOWS_AT_ONCE).boxed()
+    let windows = plans.map_ok(|windows| stream::iter(windows).map(Ok::<Window, Error>)).try_flatten();
+    windows.map_ok(move |window| comparer.start(lane, window.compare())).try_buffered(WINDOWS_AT_ONCE).boxed()
 }
 
 /// Keys that one shard holds in each state.

@@ -220,9 +220,7 @@ impl Conversation {
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Changes(query) => {
-                let (reader, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
-                let feed = stream::once(async move { reader.changes(query, top, caller).await });
-                let changes = feed.map_ok(|feed| feed.into_stream().map_ok(Told::Changes)).try_flatten();
+                let changes = node.changes(query, split_top(top)?.1, caller.await?).map_ok(Told::Changes);
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, changes));
             }
             Ask::Counts { key } => {

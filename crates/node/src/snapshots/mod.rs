@@ -17,7 +17,7 @@ use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, che
 use shoal_format::wire::{Call, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
 
-pub use self::feed::{ChangeKind, ChangeQuery, Changed, Feed, Until};
+pub use self::feed::{ChangeKind, ChangeQuery, Changed, Until};
 pub use self::temporary::Temporary;
 pub use self::view::Image;
 use crate::state::{Core, Ending, State};

@@ -1,7 +1,8 @@
 //! The changes since a snapshot, and the temporary snapshots that they are read from. The seeds with snapshots judge them too.
 
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use shoal_format::snapshot::HOLD_TIME;
-use shoal_node::{Feed, Until};
+use shoal_node::Until;
 use shoal_sim::feed::apply;
 use shoal_sim::model::Op;
 
@@ -28,16 +29,13 @@ async fn reuse_space(node: &Client) {
     }
 }
 
-async fn follow(reader: &Client, since: &str) -> Feed {
-    reader.feed(since, Until::Follow).await.unwrap()
-}
-
 #[test]
 fn a_follower_that_lags_through_failovers_misses_nothing_and_repeats_nothing() {
     play(0..3, small(), async |cluster, [writer, reader]| {
         let first = writer.create_snapshot().await.unwrap();
         let mut paths = reader.paths_of_snapshot(cluster, &first).await.unwrap();
-        let mut feed = follow(&reader, &first).await;
+        let mut feed = reader.feed(&first, Until::Follow);
+        assert_eq!(temporary(cluster).await, 1);
         for turn in 0..4 {
             for number in 0..20 {
                 tagged_file(&writer, &format!("{turn}-{number}")).await;
@@ -66,7 +64,8 @@ fn a_follower_that_lags_through_failovers_misses_nothing_and_repeats_nothing() {
 fn a_temporary_snapshot_goes_when_its_reader_has_died_or_it_keeps_the_volume_full() {
     play(0..2, small(), async |cluster, [writer, reader]| {
         let first = writer.create_snapshot().await.unwrap();
-        let _abandoned = follow(&reader, &first).await;
+        let _abandoned = reader.feed(&first, Until::Follow);
+        assert_eq!(temporary(cluster).await, 1);
         reader.process.strike(Blow::Kill);
         assert_eq!(temporary(cluster).await, 1);
         cluster.world.sleep(HOLD_TIME).await;
@@ -82,5 +81,29 @@ fn a_temporary_snapshot_goes_when_its_reader_has_died_or_it_keeps_the_volume_ful
         assert_eq!((temporary(cluster).await, held.is_deleted().await), (0, Ok(true)));
         writer.call(Op::Unlink((Ino::ROOT, "all".into()))).await.unwrap();
         writer.sync().await.unwrap();
+    });
+}
+
+#[test]
+fn a_reader_that_stops_at_any_moment_holds_up_no_other() {
+    let settings = Settings { node_cache_bytes: 8 * MIB, ..small().settings };
+    play(0..1, Shape { settings, ..small() }, async |cluster, [writer]| {
+        let first = writer.create_snapshot().await.unwrap();
+        for number in 0..300 {
+            tagged_file(&writer, &hashed(number)).await;
+        }
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+        let second = Until::Snapshot(writer.create_snapshot().await.unwrap());
+        for polls in 1..5 {
+            let reader = cluster.join(polls).await.unwrap();
+            let mut stopped = reader.feed(&first, second.clone()).fuse();
+            for _ in 0..polls {
+                cluster.world.sleep(SECOND).await;
+                stopped.next().now_or_never();
+            }
+            let all = cluster.promptly("another reader", reader.feed(&first, second.clone()).try_concat());
+            assert_eq!(all.await.unwrap().len(), 300);
+        }
     });
 }

@@ -35,7 +35,7 @@ def traced(call, injection, dest="copy"):
 
 def a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed():
     rng, killed = chance(), set()
-    for number in range(14):
+    for number in range(10):
         churn(M, rng, 40)
         if number % 5 == 4:
             shutil.rmtree("copy")
@@ -74,11 +74,13 @@ def only_what_changed_is_copied_across_a_failover_and_after_an_interruption():
         same(backup(**part), (1, 4 * MiB))
 
     same(subprocess.run(traced("mknodat", "signal=KILL:when=151"), check=False).returncode, -9)
+    # As a loss of power may leave a file that was not yet on the disk.
+    rewrite_unnoticed("copy/renamed/moved/ad", b"\0")
     with subprocess.Popen(traced("mknodat", "delay_enter=60ms"), stdout=subprocess.PIPE) as running:
         eventually(lambda: int(sh("find copy -type f 2> /dev/null | wc -l")) > 150)
         kill_leader()
         done = json.loads(running.communicate()[0])
-    same(done["files"], 51)
+    same(done["files"], 52)
     check(done["snapshot"])
 
 

@@ -101,8 +101,9 @@ def each_change_is_one_line_up_to_the_present_and_bad_input_is_refused():
     same({it["path"] for it in changes(B, "--since", "first") if it.get("contents")}, {b"data"})
     same(shoal("changes", B, "--since", "first", "-0", "@name=there"), "moved\0dir\0there\0")
     same(shoal("changes", f"{B}/there", "--since", "first", "--directory-times"), "modified .\ncreated  new\n")
-    masked = f"mount -t tmpfs none {B}/masked; setpriv --reuid 1001 --regid 1001 --clear-groups ./shoal changes {B} --since first"
-    same(sorted(sh(f"unshare -m bash -ec '{masked}'").splitlines()), shown)
+    masked = f"mount -t tmpfs none {B}/masked; mount --bind /dev/null {B}/tag; "
+    masked += f"setpriv --reuid 1001 --regid 1001 --clear-groups ./shoal changes {B} --since first"
+    same(sorted(sh(f"unshare -m bash -ec '{masked}'").splitlines()), [line for line in shown if line != "modified tag"])
     same((list(listed()), os.listdir(f"{A}/.snapshots")), (["first"], ["first"]))
 
     refused(1, "no snapshot named", "changes", B, "--since", "none")

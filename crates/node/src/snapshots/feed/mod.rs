@@ -10,8 +10,10 @@ mod side;
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
+use shoal_env::Lane;
 use shoal_format::snapshot::Problem;
 use shoal_format::{Filter, Ino};
 
@@ -19,6 +21,7 @@ use self::round::Round;
 use self::side::Side;
 use crate::{Caller, Error, Node, Result};
 
+const LANE: Lane = Lane::Query { is_long: true };
 /// How often a follower that has caught up asks for more.
 const POLL: Duration = Duration::from_millis(100);
 
@@ -76,15 +79,29 @@ struct Viewer {
     caller: Caller,
 }
 
-/// After an error, or a call that was dropped half way, it is of no further use.
-pub struct Feed {
+struct Feed {
     viewer: Viewer,
     round: Round,
 }
 
 impl Node {
-    /// The changes beneath the directory `top`, to the names that `caller` could find from there.
-    pub async fn changes(&self, query: ChangeQuery, top: Ino, caller: Caller) -> Result<Feed> {
+    /// The changes beneath the directory `top`, to the names that `caller` could find from there. No batch is empty.
+    pub fn changes(
+        &self,
+        query: ChangeQuery,
+        top: Ino,
+        caller: Caller,
+    ) -> BoxStream<'static, Result<Vec<Changed>>> {
+        // In tasks, so that a reader who stops polling leaves no read half done.
+        let (node, env) = (self.clone(), self.env().clone());
+        let opening = env.start(LANE, async move { node.open_feed(query, top, caller).await });
+        let step = move |mut feed: Feed| {
+            env.start(LANE, async move { Ok::<_, Error>(feed.next().await?.map(|some| (some, feed))) })
+        };
+        Box::pin(opening.map_ok(|feed| stream::try_unfold(feed, step)).try_flatten_stream())
+    }
+
+    async fn open_feed(&self, query: ChangeQuery, top: Ino, caller: Caller) -> Result<Feed> {
         if self.core.image.is_some() {
             return Err(Error::Invalid(
                 "changes are listed from a live directory, not from one in a snapshot",
@@ -99,13 +116,13 @@ impl Node {
         for side in [&first, &second] {
             side.check_way_to_top(&viewer).await?;
         }
-        Ok(Feed { round: Round::new(0, [first, second]), viewer })
+        Ok(Feed { round: Round::new(&viewer, [first, second]), viewer })
     }
 }
 
 impl Feed {
     /// At least one change, or `None` once there are no more.
-    pub async fn next(&mut self) -> Result<Option<Vec<Changed>>> {
+    async fn next(&mut self) -> Result<Option<Vec<Changed>>> {
         loop {
             match self.round.step(&self.viewer).await {
                 Ok(Some(none)) if none.is_empty() => shoal_env::yield_now().await,
@@ -121,12 +138,6 @@ impl Feed {
         }
     }
 
-    pub fn into_stream(self) -> BoxStream<'static, Result<Vec<Changed>>> {
-        Box::pin(stream::try_unfold(self, |mut feed| async move {
-            Ok(feed.next().await?.map(|some| (some, feed)))
-        }))
-    }
-
     async fn next_round(&mut self) -> Result<()> {
         let ([passed, reached], node) = (&mut self.round.sides, &self.viewer.node);
         passed.release();
@@ -140,7 +151,7 @@ impl Feed {
                 Err(error) => return Err(error),
             }
         };
-        self.round.go_on_to(Side::temporary(node, later).await?);
+        self.round.go_on_to(&self.viewer, Side::temporary(node, later).await?);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ use shoal_format::{Ino, KeyRange, Kind};
 use shoal_tree::Difference;
 
 use super::side::{Link, Side};
-use super::{ChangeKind, Changed, Viewer};
+use super::{ChangeKind, Changed, LANE, Viewer};
 use crate::Result;
 
 /// The files whose directories are read together.
@@ -70,8 +70,18 @@ struct Line {
     links: [Option<Link>; 2],
 }
 
-fn differences(sides: &[Side; 2]) -> BoxStream<'static, shoal_disk::Result<Vec<Difference>>> {
-    shoal_tree::diff(&sides[0].volume, sides.each_ref().map(|side| side.catalog.clone())).fuse().boxed()
+fn differences(
+    viewer: &Viewer,
+    sides: &[Side; 2],
+) -> BoxStream<'static, shoal_disk::Result<Vec<Difference>>> {
+    shoal_tree::diff(
+        viewer.node.env(),
+        LANE,
+        &sides[0].volume,
+        sides.each_ref().map(|side| side.catalog.clone()),
+    )
+    .fuse()
+    .boxed()
 }
 
 impl Viewer {
@@ -81,15 +91,23 @@ impl Viewer {
 }
 
 impl Round {
-    pub fn new(number: u64, sides: [Side; 2]) -> Self {
+    pub fn new(viewer: &Viewer, sides: [Side; 2]) -> Self {
         let (waiting, done, one_sided, unspelled) = Default::default();
-        Self { number, differences: differences(&sides), sides, waiting, done, one_sided, unspelled }
+        Self {
+            number: 0,
+            differences: differences(viewer, &sides),
+            sides,
+            waiting,
+            done,
+            one_sided,
+            unspelled,
+        }
     }
 
     /// Once it has ended, begins the next.
-    pub fn go_on_to(&mut self, later: Side) {
+    pub fn go_on_to(&mut self, viewer: &Viewer, later: Side) {
         self.sides[0] = std::mem::replace(&mut self.sides[1], later);
-        (self.number, self.differences) = (self.number + 1, differences(&self.sides));
+        (self.number, self.differences) = (self.number + 1, differences(viewer, &self.sides));
         self.done.clear();
     }
 
@@ -173,7 +191,9 @@ impl Round {
             }
             try_join_all(judging).await?;
         }
-        for (delta, versions) in &files {
+        let named = files.iter().filter(|(_, [_, new])| !new.links.is_empty());
+        let covered = viewer.covered_among(&Vec::from_iter(named.map(|(delta, _)| delta.ino))).await?;
+        for (delta, versions) in files.iter().filter(|(delta, _)| !covered.contains(&delta.ino)) {
             if !viewer.sees_all() {
                 let open = [0, 1].map(|side| versions[side].is_dir() && self.sides[side].is_open(delta.ino));
                 // All that a new directory holds, or a deleted one held, has a name that changed.

@@ -242,14 +242,14 @@ impl Side {
 }
 
 impl Viewer {
-    /// Those that other mounts hide from the caller. Mounts have no past, so this goes by where each directory is now.
-    async fn covered_among(&self, dirs: &[Ino]) -> Result<BTreeSet<Ino>> {
+    /// Those that other mounts hide from the caller. Mounts have no past, so this goes by where each file is now.
+    pub(super) async fn covered_among(&self, inos: &[Ino]) -> Result<BTreeSet<Ino>> {
         if self.caller.covered.is_empty() {
             return Ok(BTreeSet::new());
         }
         let mut found = [BTreeSet::new(), BTreeSet::new()];
         for (found, covered) in found.iter_mut().zip([Default::default(), self.caller.covered.clone()]) {
-            let mut search = self.node.paths_of(dirs.to_vec(), self.top, Caller { covered, ..Caller::ROOT });
+            let mut search = self.node.paths_of(inos.to_vec(), self.top, Caller { covered, ..Caller::ROOT });
             loop {
                 match Box::pin(search.next()).await {
                     Ok(Some(hits)) => found.extend(hits.iter().map(|hit| hit.ino)),
