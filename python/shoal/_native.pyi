@@ -1,14 +1,14 @@
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from types import GenericAlias
-from typing import Any, Generic, TypeVar, final
+from typing import Any, Generic, Literal, TypeVar, final
 
 from typing_extensions import Self
 
 from ._values import Tags
 from ._volume import AnyPath
 
-__all__ = ["Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "create_snapshot", "delete_snapshot", "du", "import_tags", "snapshots", "tag_name", "xattrs"]
+__all__ = ["Changes", "Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "backup", "create_snapshot", "delete_snapshot", "du", "import_tags", "snapshots", "tag_name", "xattrs"]
 
 _P = TypeVar("_P", covariant=True)
 
@@ -51,6 +51,14 @@ class Index:
     def tag_counts(self, key: str | None, timeout: float | None) -> dict[str, int]: ...
 
 @final
+class Changes:
+    def __new__(
+        cls, index: Index, span: tuple[str, str | None, bool], query: str | Tags | None, directory_times: bool, timeout: float | None
+    ) -> Self: ...
+    def take(self) -> tuple[Literal["created", "modified", "moved", "deleted"], int, bytes, bytes | None, bool, bool | None, int] | None: ...
+    def close(self) -> None: ...
+
+@final
 class Conveyor:
     def put(self, path: str, contents: bytes, tags: Tags) -> None: ...
     def drain(self) -> int: ...
@@ -73,6 +81,7 @@ class Library:
     def sync(self) -> None: ...
     def close(self, timeout: float | None) -> None: ...
 
+def backup(mount: AnyPath, dest: AnyPath, jobs: int | None, quick: bool, repair: bool) -> tuple[str, int, int]: ...
 def create_snapshot(index: Index, name: str) -> None: ...
 def delete_snapshot(index: Index, name: str) -> None: ...
 def du(index: Index, dir: int) -> dict[int, tuple[int, int, int]]: ...

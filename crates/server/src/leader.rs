@@ -249,6 +249,7 @@ impl Leader {
             journal: journal.clone(),
             allocator: allocator.clone(),
             members: members.clone(),
+            holds: Default::default(),
         });
         let accountant = Arc::new(Accountant {
             env: env.clone(),
@@ -369,6 +370,7 @@ impl Leader {
             ),
             env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
+            env.start(Lane::Prompt, parts.snapshotter.clone().keep_temporary()),
             env.start(Lane::Bulk, parts.accountant.clone().keep_exact()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),

@@ -8,6 +8,7 @@ use shoal_env::{Env, Instant};
 use shoal_format::spread::Round;
 use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
+use siphasher::sip::SipHasher;
 
 use crate::backlog::Backlog;
 use crate::damaged_data::DamagedData;
@@ -95,6 +96,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
+        volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),
@@ -106,7 +108,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tags: catalog.ledgers.tags.count.max(0) as u64,
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
-        snapshots: snapshots.live().count() as u64,
+        snapshots: snapshots.live().filter(|it| !it.is_temporary()).count() as u64,
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),

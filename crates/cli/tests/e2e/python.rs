@@ -56,6 +56,16 @@ fn snapshots() {
 }
 
 #[test]
+fn changes() {
+    run("changes", "");
+}
+
+#[test]
+fn backup() {
+    run("backup", "");
+}
+
+#[test]
 fn totals() {
     run("totals", NO_TIMED_COMMITS);
 }

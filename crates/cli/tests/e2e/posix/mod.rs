@@ -114,6 +114,16 @@ scenarios! {
         a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
         a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
     }
+    feed {
+        the_lines_lead_from_any_snapshot_to_any_other_for_any_user_and_directory: "--nodes 2 --servers 1",
+        each_change_is_one_line_up_to_the_present_and_bad_input_is_refused: "--nodes 2 --servers 1 --size 256MiB --set commit_interval=1h",
+        a_follower_has_no_gap_or_repeat_across_failovers_and_a_pause: "--nodes 2",
+    }
+    backups {
+        a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
+        only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
+        a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
+    }
     totals {
         du_equals_find_under_churn_and_after_a_failover: "--nodes 3 --set commit_interval=1h",
         du_shows_a_user_only_what_find_does: "--nodes 2 --servers 1",
