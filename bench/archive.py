@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The benchmarks of docs/archive.md.
+"""The benchmarks of journal/measurements/archive.md.
 
     bench/archive.py run SHOAL DIR FILES...      on one machine: fills to each size in turn, and measures there
     bench/archive.py mount SHOAL CONFIG          times mounting, up to the first read of an old file

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""The backlog benchmarks of docs/performance.md.
+"""The backlog benchmarks of journal/measurements/performance.md.
 
     bench/backlog.py run SHOAL RESULTS [NAME ...]    runs each once more, keeping its JSON in RESULTS
     bench/backlog.py show RESULTS                    sums up every run
-    bench/backlog.py plot RESULTS docs/plots         draws the first run of each
+    bench/backlog.py plot RESULTS DIR                draws the first run of each
 
 Rates and limits are for a machine of 8 cores, which holds the whole cluster.
 """

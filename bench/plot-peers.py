@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Draws the README's picture from the table of writers in docs/peers.md. Run it when that changes."""
+"""Draws the README's picture from the table of writers in journal/measurements/peers.md. Run it when that changes."""
 from pathlib import Path
 from statistics import median
 
 DOCS = Path(__file__).parent.parent / "docs"
 
-section = (DOCS / "peers.md").read_text().split("## The main job's writers")[1].split("\n## ")[0]
+section = (DOCS.parent / "journal/measurements/peers.md").read_text().split("## The main job's writers")[1].split("\n## ")[0]
 rows = [line.split(" | ") for line in section.splitlines() if line.startswith("| ")][1:]
 runs = {name[2:]: [int(run.replace(",", "")) for run in rates.split(", ")] for name, rates, *_ in rows}
 syncs = {name[2:]: sync.strip(" |") for name, *_, sync in rows}

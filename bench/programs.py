@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What ordinary programs get, by mount and under `shoal run`: the table in docs/performance.md, with a line for each part.
+"""What ordinary programs get, by mount and under `shoal run`: the table in journal/measurements/performance.md, with a line for each part.
 
     bench/programs.py SHOAL DIR [PART ...]
 

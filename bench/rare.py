@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The rare operations of docs/performance.md, once each, with a line for each. It takes five minutes on 32 cores.
+"""The rare operations of journal/measurements/performance.md, once each, with a line for each. It takes five minutes on 32 cores.
 
     bench/rare.py SHOAL DIR [GROUP ...] [--files N] [--nodes N] [--secs S]
 

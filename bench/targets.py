@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The rows of the table of targets in docs/performance.md, once each, with a line for each.
+"""The rows of the table of targets in journal/measurements/performance.md, once each, with a line for each.
 
     bench/targets.py SHOAL DIR [NAME ...]
 

@@ -52,4 +52,4 @@ It needs Linux 6.18.
 
 What is left is five requests for a file. One of them, `FLUSH`, does nothing for a reader, but closing any descriptor must end its process's locks, and we have to ask for that at `open`.
 
-[performance.md](../docs/performance.md#everyday-programs) has the times of whole programs.
+[performance.md](measurements/performance.md#everyday-programs) has the times of whole programs.

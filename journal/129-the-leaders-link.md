@@ -45,7 +45,7 @@ We didn't try fewer bytes in flight: [86](86-the-bottlenecks-after-shards.md#1-a
 ## What is left
 
 On a volume of a billion files, with retags of old files, the leader's link was full again: 50,000 to 61,000 segments a second, and 67 to 79 MB/s of cold leaves for paths. The rate held for eleven minutes, but every search
-still asks the leader once, and p99 was 103 to 413 ms in each half minute away from the failover. [performance.md](../docs/performance.md#on-separate-machines) has the run.
+still asks the leader once, and p99 was 103 to 413 ms in each half minute away from the failover. [performance.md](measurements/performance.md#on-separate-machines) has the run.
 
 **Spreading the locks is the design that should end this, and it has yet to win.** So it stays off by default.
 

@@ -49,7 +49,7 @@ alternately three times, user time was 28 to 30 s as first written; 17 to 18 s w
 17 to 18 s with all the buckets but the additions made 256 at a time, so that their misses overlap. We kept the
 last, because on a full volume one of 4,096 buckets would take over 400 MB to name. That is 1.9 µs a file
 with the kernel's share; the clock showed 4 to 6 million files a second on the loaded machine. (The
-table above is from before this.) Larger reads and fewer allocations came later (`e0e915e`), and [size.md](../docs/size.md) has what it takes now.
+table above is from before this.) Larger reads and fewer allocations came later (`e0e915e`), and [size.md](measurements/size.md) has what it takes now.
 
 The third pass first asked only about the first sector of a bad stretch. Two neighbouring blocks, freed
 wrongly from different trees, are one stretch, and the second tree went unnamed.

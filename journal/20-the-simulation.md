@@ -123,7 +123,7 @@ Two other ways were not built. A floor under `compact_slice_entries` would only 
 rewrites, but the catalog would not raise the result's tier, so the largest file would be rewritten ever more often.
 
 The price is that a failover can lose a second's work besides one slice, and as much can be written but not yet published. A lane doesn't run ahead when space is short. In one real run with default
-slices and 27 million entries, nearly all unique, slices were at most 1.1 s apart, and 2.5 s across the kill. The leader took 127 MiB, and the index grew by 100 MiB. [Earlier](../docs/compaction.md), with 90 million, that was 1.0 s, 2.7 s, 157 and 95 MiB.
+slices and 27 million entries, nearly all unique, slices were at most 1.1 s apart, and 2.5 s across the kill. The leader took 127 MiB, and the index grew by 100 MiB. [Earlier](measurements/compaction.md), with 90 million, that was 1.0 s, 2.7 s, 157 and 95 MiB.
 
 ## Does load change a run?
 

@@ -6,7 +6,7 @@ The baseline did the main job on 8 mounts. At 240 it failed with "no space", and
 lost its leader in the first seconds and made 38,000 to 53,000 files a second. The aim is 400,000.
 
 Unless said otherwise the figures here are single runs on a 32-core virtual machine that other work shared.
-They show which way a change went, not by how much. [The comparison](../docs/performance.md) was run alternately.
+They show which way a change went, not by how much. [The comparison](measurements/performance.md) was run alternately.
 
 ## The ceiling is lower than we were told
 

@@ -6,7 +6,7 @@ The design says that a read's cost follows its own range's recent commits, not t
 smoothly. Nobody had measured either. `bench ingest --hold` and `--gauge` now do, and both were false.
 
 The figures here are single runs on an 8-core machine that held the whole cluster and nothing else.
-[performance.md](../docs/performance.md#the-backlog) has the repeated ones.
+[performance.md](measurements/performance.md#the-backlog) has the repeated ones.
 
 ## Reads, with 10,000 runs waiting
 

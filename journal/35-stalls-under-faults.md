@@ -17,7 +17,7 @@ after the writing was over. The fault now has a thread of its own, and the repor
 ## The leader
 
 Nothing needed changing. A standby waits 1.5 s, reads the state in 0.13 s when idle, and 240 nodes were back 0.13 s after that.
-The stalls came to about 2.2 s, though one early run with a paused leader missed the aim, at 3.1 s. [performance.md](../docs/performance.md#stalls-under-faults) has later runs.
+The stalls came to about 2.2 s, though one early run with a paused leader missed the aim, at 3.1 s. [performance.md](measurements/performance.md#stalls-under-faults) has later runs.
 
 ## A node
 

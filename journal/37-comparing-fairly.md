@@ -2,7 +2,7 @@
 
 ## The problem
 
-A comparison is easy to win by accident. [The results](../docs/peers.md) are elsewhere; these are the ways in which our first ones misled.
+A comparison is easy to win by accident. [The results](measurements/peers.md) are elsewhere; these are the ways in which our first ones misled.
 
 ## What we found
 

@@ -5,7 +5,7 @@
 After [30](30-the-first-bottlenecks.md) the main job ran at a quarter of what a do-nothing mount can, and search p99 was over 100 ms at any rate.
 
 The figures here are from 60 nodes on a quiet 8-core machine, which is as crowded as 240 on 32 cores but has four times the searches for each core.
-That machine's speed drifted by half within minutes, so only neighbouring runs are compared. [The table](../docs/performance.md) is for 32 cores.
+That machine's speed drifted by half within minutes, so only neighbouring runs are compared. [The table](measurements/performance.md) is for 32 cores.
 
 ## Where the time goes
 

@@ -46,4 +46,4 @@ And slowing a node doesn't make it commit less often, so the count falls only on
 [31](31-a-backlog-that-costs-little.md) suspected this for runs. The default assumes that compaction takes some millions of entries a second.
 
 We left it so. Limits in *seconds* of backlog would fit any speed. But the speed has to be measured, and at a low load it is all overhead, so a burst
-would be slowed for nothing. That needs building and comparing. Until then [compaction.md](../docs/compaction.md) says what to set.
+would be slowed for nothing. That needs building and comparing. Until then [compaction.md](measurements/compaction.md) says what to set.

@@ -19,7 +19,7 @@ began. It is an upper bound.
 That would be the spare space needed, and some twenty seconds of work to lose. Eight bytes of a tag now count as an entry, and slices
 come at most a second apart with every kind of value that we tried.
 
-[compaction.md](../docs/compaction.md) has the results, and [42](42-a-range-that-cannot-be-starved.md#at-50-gb) those of the 50 GB file.
+[compaction.md](measurements/compaction.md) has the results, and [42](42-a-range-that-cannot-be-starved.md#at-50-gb) those of the 50 GB file.
 
 ## What failed
 

@@ -39,7 +39,7 @@ stopped half of the time, with 4 KiB of tags to each file. On the full archive t
 
 ## At 50 GB
 
-The commands of [compaction.md](../docs/compaction.md#a-slow-scan-of-a-large-sorted-file) with `--files 12100000`, once, on a build between `886aa32` and `72d32ed`, with the store in memory and 32 crowded cores. The file held 60 million entries in 50.4 GB.
+The commands of [compaction.md](measurements/compaction.md#a-slow-scan-of-a-large-sorted-file) with `--files 12100000`, once, on a build between `886aa32` and `72d32ed`, with the store in memory and 32 crowded cores. The file held 60 million entries in 50.4 GB.
 Two compactions of it took 305 s, in leaders of 212 and 153 MiB. During each scan there were three more and part of a fourth, and another node wrote 40 GiB. The volume checked clean afterwards.
 
 | Scan | Results | With no rest | With default settings |

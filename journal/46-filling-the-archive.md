@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing may get slower or hungrier as the archive grows, beyond a logarithm. The largest volume so far had some millions of files, where every index fits
-every cache. [archive.md](../docs/archive.md) has what we found at three billion; this is how, and what had to change.
+every cache. [archive.md](measurements/archive.md) has what we found at three billion; this is how, and what had to change.
 
 ## How to make the files
 

@@ -3,7 +3,7 @@
 ## The question
 
 Shoal has held 3.4 billion files, and has run 6,500 nodes, though not at once. What would break first at 40 times the nodes that it is
-made for and 300 times the files? The costs here are measured, on the machines of [archive.md](../docs/archive.md).
+made for and 300 times the files? The costs here are measured, on the machines of [archive.md](measurements/archive.md).
 **Every figure for 10,000 nodes or a trillion files is extrapolated, and none of the designs is built.**
 
 ## What a node costs

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Half an hour of the main job on [the full volume](../docs/archive.md) ended when a store's own disk was full. The volume had 294 GiB in use, and its stores held about 380.
+Half an hour of the main job on [the full volume](measurements/archive.md) ended when a store's own disk was full. The volume had 294 GiB in use, and its stores held about 380.
 The leader's counters showed why: it wrote 5 to 8 GiB a minute, and took about half a GiB of that from space that had been freed. In the fill it had reused 11 GiB a minute.
 
 [We had reasoned](08-free-space.md) that merges use up their own litter, since they take the smallest extent that fits. That holds while leaves are of one size. The main job's take several
@@ -45,7 +45,7 @@ the failed run had left some 86 too many. The excess still creeps up, by about 0
 
 240 mounts at 200,000 files a second on three billion, with the code of about `c87aabd`.
 
-![The run at 200,000](../docs/plots/archive-job-200.svg)
+![The run at 200,000](measurements/plots/archive-job-200.svg)
 
 For 20 minutes the lag stayed under 9 s, the sorted files under 22, the leader under 2,550 MiB and every mount under 125 MiB. But merging and compacting went from 3 to 6.5 µs a file meanwhile.
 In the 23rd minute merging fell behind, to 62 s; writers were slowed, the leader grew to 3,220 MiB, and the lag was coming down again when the run ended.

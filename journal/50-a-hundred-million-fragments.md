@@ -26,7 +26,7 @@ With 20 million fragments, one run each on a crowded machine, before [the horizo
 ## The choice
 
 The third. The first only seems to delete faster. With 100 million fragments and the horizon, those failovers took 2.8 to 3.2 s, at the same rate of freeing.
-[size.md](../docs/size.md) has a later run, on a quiet machine.
+[size.md](measurements/size.md) has a later run, on a quiet machine.
 
 Rebuilding a damaged free tree held every free extent in a map. It now packs what is in use into sorted lists, at a few bytes an extent, and merges
 those (`e24eae5`): 346 MiB for the whole server at 100 million.

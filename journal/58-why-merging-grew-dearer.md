@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [half an hour of the main job](../docs/archive.md#at-200000-files-a-second-which-failed) at 200,000 files a second, merging and compacting went from 3 to 6.5 µs a file, and then fell
+In [half an hour of the main job](measurements/archive.md#at-200000-files-a-second-which-failed) at 200,000 files a second, merging and compacting went from 3 to 6.5 µs a file, and then fell
 behind. Nothing may get slower as the archive grows. We blamed the retags, for spreading over ever more leaves. **That was wrong.**
 
 ## Counting

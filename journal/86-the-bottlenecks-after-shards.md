@@ -1,7 +1,7 @@
 # The bottlenecks after shards, in turn
 
 Unless it says otherwise, each figure is from one run of the main job on separate virtual machines, without link-time optimisation: servers and clients of 8 cores, stores of 4, and a round trip of 2 to 3 ms.
-Their hosts withheld up to a third of a machine's time now and then. Every answer was checked, and none was wrong. [performance.md](../docs/performance.md) has the final figures.
+Their hosts withheld up to a third of a machine's time now and then. Every answer was checked, and none was wrong. [performance.md](measurements/performance.md) has the final figures.
 
 ## 1. A job took a second, mostly in small writes
 

@@ -23,7 +23,7 @@ All 18 runs had no wrong answer, and exit code 0. Figures are medians, with the 
 
 The host was busier during two of the earlier build's runs, so the ratios may understate the cost. In the quiet pair, search p99 by mount went from 38 to 91 ms, and a comparison with `aaa20bc` gave 2.28 for it.
 The shorter syncs come with fewer files in each, so don't count them as a gain. Earlier comparisons gave 0.53, 0.32 and 1.10 for the files with `050a63a`, and 0.53, 0.39 and 1.00 with `aaa20bc`.
-The earlier build made fewer files here than [on other machines](../docs/performance.md#the-main-job-now), so compare only within this table.
+The earlier build made fewer files here than [on other machines](measurements/performance.md#the-main-job-now), so compare only within this table.
 
 Nothing was profiled, so we don't know each fix's share. Users' mounts and separate machines weren't timed. These add work:
 

@@ -1,7 +1,7 @@
 # Shoal and its peers
 
 The same work on Shoal, CephFS, GlusterFS, MooseFS and local XFS, and the same tags in Shoal and PostgreSQL. Each figure is given for
-three runs, in their order, and within a run the systems took turns. The scripts in [bench/](../bench) name the packages that they need.
+three runs, in their order, and within a run the systems took turns. The scripts in [bench/](../../bench) name the packages that they need.
 
 These are small set-ups on one 8-core virtual machine that ran nothing else, nearly as Debian 12 ships them. An expert with many machines would get far more from each
 peer, and all three do things that Shoal doesn't, such as keeping replicas. Shoal was `5e4b8d3`.
