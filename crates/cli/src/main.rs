@@ -31,6 +31,7 @@ mod table;
 mod tag;
 mod tags;
 mod top;
+mod upgrade;
 
 use std::io;
 use std::process::ExitCode;
@@ -62,10 +63,9 @@ struct Cli {
 
 /// The release, and the numbers by which two builds can work together or not.
 fn version() -> &'static str {
-    use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION};
-    let (release, store) = (env!("CARGO_PKG_VERSION"), shoal_format::nbd::option::HELLO & 0xffff);
-    let ring = shoal_ring::VERSION;
-    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, store protocol {store}, ring {ring})").leak()
+    use shoal_format::limits::{FORMAT_VERSION, OLDEST_PROTOCOL, PROTOCOL_VERSION};
+    let (release, ring) = (env!("CARGO_PKG_VERSION"), shoal_ring::VERSION);
+    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, oldest protocol {OLDEST_PROTOCOL}, ring {ring})").leak()
 }
 
 #[derive(Subcommand)]
@@ -108,6 +108,8 @@ enum Command {
     Claim(claim::Claim),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
+    /// Turn on what this release adds, once every process runs it
+    Upgrade(upgrade::Upgrade),
     /// Fence a node that is stuck or lost, and hand on its locks
     Evict(change::Evict),
     /// List the files that damaged blocks hold up, and let them go for good
@@ -163,6 +165,7 @@ impl Command {
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),
+            Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),
             Command::Store(store) => store.run(),

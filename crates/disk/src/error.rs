@@ -1,7 +1,7 @@
 //! How using a disk, or the volume on it, can fail.
 
 use shoal_env::{Env, Mark};
-use shoal_format::features::UnknownFeature;
+use shoal_format::features::{Outdated, UnknownFeature};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
@@ -35,6 +35,8 @@ pub enum Error {
     Volume(String),
     #[error(transparent)]
     UnknownFeature(#[from] UnknownFeature),
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     /// Somebody has heard of more of the journal than the disks have.
     #[error(
         "the journal batch at {} was acknowledged, and no trace of it is left; restore the volume's disks, \

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use shoal_format::release::Release;
 use shoal_format::superblock::Label;
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term};
@@ -71,6 +72,11 @@ pub trait Disk: Send + Sync {
     fn name(&self) -> &str;
 
     fn size(&self) -> u64;
+
+    /// That of its store, as last heard. `None` if it has no store.
+    fn release(&self) -> Option<Release> {
+        None
+    }
 
     /// Why every call fails from now on, if that is known.
     fn failure(&self) -> Option<Error> {

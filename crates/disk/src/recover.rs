@@ -236,8 +236,10 @@ fn replay(batch: &Batch, pos: JournalPos, format: u32, state: &mut State) -> Res
             codec::decode_front(rest, "journal record").map(|(record, rest)| (Some(record), rest))?
         };
         let Some(record) = record else { continue };
-        if let Record::FeatureOn { name } = &record {
-            features::check_known(name)?;
+        match &record {
+            Record::FeatureOn { name } => features::check_known(name)?,
+            Record::Upgraded(release) => features::check_release(release)?,
+            _ => {}
         }
         state
             .apply(&record)
@@ -337,6 +339,7 @@ async fn read_checkpoint(
         return Ok(shoal_upgrade::read_checkpoint(&bytes)?);
     }
     let (features, _) = codec::decode_front::<Features>(&bytes, "checkpoint")?;
+    features::check_release(&features.state(features::RELEASE)?)?;
     features.check_known()?;
     features.state::<Snapshots>(features::SNAPSHOTS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use shoal_format::limits::{PROTOCOL_VERSION, SECTOR};
+use shoal_format::limits::SECTOR;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::wire::{Cost, Hello, Purpose};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
@@ -134,7 +134,7 @@ impl Volume {
 
     /// What to say to a server that these disks have named.
     pub fn hello(&self, purpose: Purpose) -> Hello {
-        Hello { version: PROTOCOL_VERSION, volume: self.id(), boot_id: self.arbiter().history(), purpose }
+        Hello { volume: self.id(), boot_id: self.arbiter().history(), purpose }
     }
 
     /// The first disk's.

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_format::codec;
-use shoal_format::limits::MAX_MESSAGE;
+use shoal_format::limits::{MAX_MESSAGE, PROTOCOL_VERSION};
+use shoal_format::release::speaking;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
@@ -18,11 +19,12 @@ use crate::Stream;
 
 const PIECE: usize = 64 << 10;
 
-pub struct FrameReader<R = ReadHalf<Stream>>(BufReader<R>);
+/// With the protocol that it decodes.
+pub struct FrameReader<R = ReadHalf<Stream>>(BufReader<R>, u32);
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(stream: R) -> Self {
-        Self(BufReader::new(stream))
+        Self(BufReader::new(stream), PROTOCOL_VERSION)
     }
 
     pub async fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
@@ -55,15 +57,18 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Not safe to cancel: the stream is useless afterwards.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        codec::decode(&self.read_bytes().await?, "message")
-            .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
+        decode(&self.read_bytes().await?, self.1)
     }
 
     /// The same for a standby that reads the leader's state, which grows with the backlog.
     pub async fn read_long<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        codec::decode(&self.read_up_to(usize::MAX, || ()).await?, "message")
-            .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
+        decode(&self.read_up_to(usize::MAX, || ()).await?, self.1)
     }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8], protocol: u32) -> io::Result<T> {
+    speaking(protocol, || codec::decode(bytes, "message"))
+        .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
 }
 
 pub fn frame_onto<T: Serialize>(message: &T, mut bytes: Vec<u8>) -> Vec<u8> {
@@ -89,6 +94,7 @@ pub struct Outbox {
     unsent: Arc<Mutex<Vec<Piece>>>,
     bell: mpsc::Sender<()>,
     writer: Weak<Mutex<Writer>>,
+    protocol: u32,
 }
 
 thread_local! {
@@ -140,6 +146,11 @@ impl Writer {
 }
 
 impl Outbox {
+    /// That of the connection. A kind of message from a later one must not be sent.
+    pub fn protocol(&self) -> u32 {
+        self.protocol
+    }
+
     /// Does nothing once the connection has ended.
     pub fn send<T: Serialize>(&self, message: &T) {
         self.queue(message);
@@ -150,10 +161,10 @@ impl Outbox {
     pub fn queue<T: Serialize>(&self, message: &T) {
         if !self.bell.is_closed() {
             let unsent = &mut *self.unsent.lock();
-            match unsent.last_mut() {
+            speaking(self.protocol, || match unsent.last_mut() {
                 Some(Piece::Frames(bytes)) => *bytes = frame_onto(message, std::mem::take(bytes)),
                 _ => unsent.push(Piece::Frames(frame_onto(message, Vec::with_capacity(256)))),
-            }
+            })
         }
     }
 
@@ -164,7 +175,9 @@ impl Outbox {
     /// they are sent, so each can note there what the peer will have been told.
     pub fn draft<T: Serialize>(&self, message: impl FnOnce(&mut u64) -> T + Send + 'static) {
         if !self.bell.is_closed() {
-            self.unsent.lock().push(Piece::Draft(Box::new(|bytes, note| frame_onto(&message(note), bytes))));
+            let protocol = self.protocol;
+            let draft = move |bytes, note: &mut u64| speaking(protocol, || frame_onto(&message(note), bytes));
+            self.unsent.lock().push(Piece::Draft(Box::new(draft)));
         }
     }
 
@@ -198,11 +211,18 @@ impl Outbox {
 /// A stream's two directions. The future does the writing, and ends on an error, or once every
 /// [`Outbox`] is dropped and all is sent.
 pub fn split(stream: Stream) -> (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send) {
+    split_speaking(stream, PROTOCOL_VERSION)
+}
+
+pub(crate) fn split_speaking(
+    stream: Stream,
+    protocol: u32,
+) -> (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send) {
     let (reader, stream) = tokio::io::split(stream);
     let writer =
         Arc::new(Mutex::new(Writer { stream, bytes: Vec::new(), written: 0, note: 0, is_awaited: false }));
     let (bell, mut rung) = mpsc::channel(1);
-    let outbox = Outbox { unsent: Arc::default(), bell, writer: Arc::downgrade(&writer) };
+    let outbox = Outbox { unsent: Arc::default(), bell, writer: Arc::downgrade(&writer), protocol };
     let unsent = outbox.unsent.clone();
     let writing = async move {
         while rung.recv().await.is_some() {
@@ -216,5 +236,5 @@ pub fn split(stream: Stream) -> (FrameReader, Outbox, impl Future<Output = io::R
         }
         Ok(())
     };
-    (FrameReader::new(reader), outbox, writing)
+    (FrameReader(BufReader::new(reader), protocol), outbox, writing)
 }

@@ -7,6 +7,7 @@
 //! its futures can be polled on any thread, which lets the mount answer a request where it read it.
 
 mod frame;
+pub mod handshake;
 mod inheriting;
 mod keys;
 mod lobby;
@@ -33,6 +34,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, RemoteHandle};
 use shoal_format::Timestamp;
+use shoal_format::release::Release;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
@@ -142,6 +144,11 @@ pub trait Host: Send + Sync {
     /// Without keys, [`Host::secure`] leaves a stream as it is.
     fn has_keys(&self) -> bool {
         false
+    }
+
+    /// What this process says that it runs. Only in the simulation is that ever another.
+    fn release(&self) -> Release {
+        Release::ours()
     }
 
     /// Only the simulation listens. It may be called under any mutex.

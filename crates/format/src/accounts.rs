@@ -200,6 +200,7 @@ impl Accounts {
             Record::IndexFrozen { .. }
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
+            | Record::Upgraded(_)
             | Record::DiskListed(_) => {}
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},
             Record::WardenListens { who, .. } => _ = self.open(*who)?,

@@ -3,6 +3,7 @@
 //! A release that adds to the format names a feature, and writes nothing of it before a record has turned that on.
 //! It may then add kinds of record and of item, fields in an [inode's tail](crate::inode::Tail), and state of its own
 //! here. A program that meets a feature which it doesn't know refuses the volume, and names the feature.
+//! `shoal upgrade` gives an existing volume those that a new one has.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +11,13 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::PROTOCOL_VERSION;
+use crate::record::Record;
+use crate::release::Release;
 use crate::{Malformed, codec};
 
+/// Its state is the [`Release`] that made the volume, or to which it was last upgraded. Older ones are refused.
+pub const RELEASE: &str = "release";
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
 pub const RESERVE: &str = "reserve";
 /// No item needs more than a sector: see [`crate::pieces`] and [`Inode::is_long`](crate::inode::Inode::is_long).
@@ -20,7 +26,7 @@ pub const SHORT_ITEMS: &str = "short_items";
 pub const SNAPSHOTS: &str = "snapshots";
 
 /// All that this program knows.
-const KNOWN: [&str; 3] = [RESERVE, SHORT_ITEMS, SNAPSHOTS];
+const KNOWN: &[&str] = &[RELEASE, RESERVE, SHORT_ITEMS, SNAPSHOTS];
 
 /// Those that are on, by name, each with its own part of the volume's state.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +36,14 @@ pub struct Features(BTreeMap<String, Bytes>);
 #[error("the volume has the feature `{0}`, which this program doesn't know; use a newer `shoal`")]
 pub struct UnknownFeature(pub String);
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the volume needs release {0} or later, and this is {ours}; use a newer `shoal`", ours = Release::ours())]
+pub struct Outdated(pub Release);
+
+pub fn check_release(release: &Release) -> Result<(), Outdated> {
+    if release.protocol <= PROTOCOL_VERSION { Ok(()) } else { Err(Outdated(release.clone())) }
+}
+
 pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
     if KNOWN.contains(&name) { Ok(()) } else { Err(UnknownFeature(name.into())) }
 }
@@ -37,6 +51,25 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 impl Features {
     pub fn of_new_volume() -> Self {
         Self([RESERVE, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
+    }
+
+    /// The records of `shoal upgrade`. The first shuts older releases out, so a crash may come after any.
+    pub fn upgrade(&self) -> Vec<Record> {
+        // These two state facts, and a leader turns each on once it is true.
+        let is_due = |name: &String| !self.has(name) && ![RESERVE, SHORT_ITEMS].contains(&&**name);
+        let features =
+            Self::of_new_volume().0.into_keys().filter(is_due).map(|name| Record::FeatureOn { name });
+        let release = (self.release().protocol < PROTOCOL_VERSION).then(|| Record::Upgraded(Release::ours()));
+        release.into_iter().chain(features).collect()
+    }
+
+    /// See [`RELEASE`]. Its protocol is 0 if the volume is from before that.
+    pub fn release(&self) -> Release {
+        self.state(RELEASE).unwrap_or_default()
+    }
+
+    pub fn set_release(&mut self, release: &Release) {
+        self.set_state(RELEASE, release);
     }
 
     pub fn has(&self, name: &str) -> bool {

@@ -30,6 +30,7 @@ pub mod page;
 pub mod pieces;
 pub mod postings;
 pub mod record;
+pub mod release;
 pub mod reservation;
 pub mod settings;
 pub mod shard;

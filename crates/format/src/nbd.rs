@@ -43,8 +43,17 @@ pub mod option {
     pub const LIST_META_CONTEXT: u32 = 9;
     pub const SET_META_CONTEXT: u32 = 10;
     /// Like `GO` with structured replies. Holds a `Hello`, and its `ACK` a `Result<Welcome, Unwelcome>`.
-    /// The low bits are the version of Shoal's additions.
-    pub const HELLO: u32 = 0x5300_0006;
+    pub const HELLO: u32 = hello_in(crate::limits::PROTOCOL_VERSION);
+
+    /// Each protocol has its own. A client tries them from its newest down, until the store supports one.
+    pub const fn hello_in(protocol: u32) -> u32 {
+        0x5300_0000 | protocol
+    }
+
+    /// If `option` is a hello.
+    pub fn protocol_of(option: u32) -> Option<u32> {
+        Some(option & 0xffff).filter(|protocol| hello_in(*protocol) == option)
+    }
 }
 
 /// The kinds of reply to an option.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::SpaceUse;
 use crate::catalog::{Position, Segment};
 use crate::limits::MAX_KEY;
+use crate::release::Release;
 use crate::shard::Shard;
 use crate::snapshot::Step;
 use crate::state::ListedDisk;
@@ -145,6 +146,8 @@ pub enum Record {
     DiskListed(ListedDisk),
     /// The snapshots change, or the space that they hold.
     Snapshots(Step),
+    /// From here on no older release may use the volume.
+    Upgraded(Release),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
+use crate::release::Release;
 use crate::witness::{Claim, Fork, Report, RollCall};
 use crate::{Incarnation, Term, VolumeId};
 
@@ -110,6 +111,7 @@ pub struct Welcome {
     pub size: u64,
     pub progress: Progress,
     pub copy: Option<Fork>,
+    pub release: Release,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -77,6 +77,9 @@ impl State {
         if let Record::FeatureOn { name } = record {
             features::check_known(name).map_err(|unknown| Refusal(unknown.to_string()))?;
         }
+        if let Record::Upgraded(release) = record {
+            features::check_release(release).map_err(|outdated| Refusal(outdated.to_string()))?;
+        }
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
@@ -94,6 +97,7 @@ impl State {
         snapshots.inspect(|snapshots| self.features.set_state(features::SNAPSHOTS, snapshots));
         match record {
             Record::FeatureOn { name } => self.features.turn_on(name),
+            Record::Upgraded(release) => self.features.set_release(release),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),
             Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
             Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.wardens.remove(who),

@@ -1,10 +1,12 @@
 //! What the leader tells an operator. Any user of a mount may ask, so it holds no file's name and no tag.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Standing;
+use crate::release::Release;
 use crate::reservation::Traffic;
 use crate::shard::Place;
 use crate::{CommitNo, Incarnation, Ino, Ptr, Term};
@@ -44,6 +46,12 @@ pub struct Status {
     pub is_read_only: bool,
     /// The volume's features that are on.
     pub features: Vec<String>,
+    /// No older release can use the volume.
+    pub upgraded_to: Release,
+    /// The leader's release has something that `shoal upgrade` would turn on.
+    pub can_upgrade: bool,
+    /// The stores, the leader, the standbys that are connected to it, and the live or silent nodes.
+    pub processes: Vec<Process>,
     /// By store, or `None` for one that doesn't answer.
     pub traffic: Vec<Option<Traffic>>,
     /// In the same order.
@@ -56,6 +64,30 @@ pub struct Status {
     pub waits: Vec<Wait>,
     /// How often each notable thing has happened in this process.
     pub marks: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Process {
+    pub role: Role,
+    /// A node's name, or another's address.
+    pub name: String,
+    /// `None` for a node that isn't connected.
+    pub release: Option<Release>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Role {
+    Store,
+    Server,
+    Node,
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {}", self.role, self.name.escape_debug())
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The messages between a node and the server.
 //!
 //! Each is its length (`u32`, little-endian) and its encoding. A connection starts with an
-//! [`Invitation`], a [`Hello`] and a [`Greeting`], and belongs to one incarnation and one term from
+//! [agreement](crate::release), a [`Hello`] and a [`Greeting`], and belongs to one incarnation and one term from
 //! then on. Messages keep their order, which the lock protocol relies on.
 
 use std::ops::Range;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
+use crate::features::Outdated;
 use crate::file_lock::{FileLock, LockCall};
 use crate::item::{Stamp, Stamps};
 use crate::key::range;
@@ -27,7 +28,7 @@ use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
 use crate::{
     CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, SnapshotId, Tag, Term, TreeVersion,
-    VolumeId,
+    VolumeId, release,
 };
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
@@ -37,8 +38,6 @@ pub struct Invitation;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Hello {
-    /// First, and read alone first, so that any two versions can tell that they differ.
-    pub version: u32,
     pub volume: VolumeId,
     /// That of the first disk's store, as last heard, or an image's history. A copy of a volume has the same id, and names the same leader.
     pub boot_id: u64,
@@ -113,6 +112,8 @@ pub enum Order {
     Evict(Incarnation),
     /// The keys of these damaged blocks are lost for good. It is refused if they hold up any inode that isn't listed.
     GiveUp(Vec<DamageStatus>),
+    /// Turn on what this release adds. It is refused unless every process runs it.
+    Upgrade(release::Release),
 }
 
 /// Why an order isn't carried out.
@@ -126,10 +127,8 @@ pub struct Objection {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Greeting {
-    /// First, so that its encoding never changes.
-    WrongVersion {
-        server: u32,
-    },
+    /// The volume has been upgraded to a later release than the client's.
+    Outdated(Outdated),
     /// Or another copy of it.
     WrongVolume,
     /// The incarnation is closed. `counter` is that of its last commit, if the server still knows.

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use shoal_env::{Env, Instant, Keys, Lane, Outbox, RealHost, Side, Stream, Task, Threads};
 use shoal_format::codec;
 use shoal_format::warden::{FromWarden, ToWarden};
-use shoal_format::wire::{Hello, Invitation};
+use shoal_format::wire::Hello;
 use shoal_node::Node;
 
 use crate::open_files::OpenFiles;
@@ -215,9 +215,9 @@ impl Desk {
     }
 
     async fn converse(&self, stream: Stream) -> io::Result<()> {
-        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let (mut reader, outbox, writing) =
+            self.env.timeout(PATIENCE, shoal_env::handshake::as_client(&self.env, stream)).await??;
         let reading = async {
-            let Invitation = self.env.timeout(PATIENCE, reader.read()).await??;
             self.hello.lock().iter().for_each(|hello| outbox.send(hello));
             outbox.send(&FromWarden::Listens(self.address.get().copied()));
             let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);

@@ -47,6 +47,8 @@ pub enum Error {
     Mapped,
     #[error("not supported")]
     Unsupported,
+    #[error("this mount doesn't speak that protocol")]
+    WrongProtocol,
     #[error("invalid argument: {0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -143,6 +145,7 @@ impl Error {
             Error::TextBusy => libc::ETXTBSY,
             Error::Mapped => libc::EIO,
             Error::Unsupported => libc::EOPNOTSUPP,
+            Error::WrongProtocol => libc::EPROTONOSUPPORT,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,

@@ -18,7 +18,7 @@ use futures::future::join_all;
 use shoal_env::{Outbox, Side};
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Invitation, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::wire::{Call, LocksHello, Purpose, ToNode, ToServer};
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
@@ -183,9 +183,8 @@ async fn converse(
     is_heard: &AtomicBool,
 ) -> io::Result<Infallible> {
     let stream = core.env.secure(core.env.connect(&map.servers[place]).await?, Side::Client).await?;
-    let (mut reader, outbox, writing) = shoal_env::split(stream);
+    let (mut reader, outbox, writing) = shoal_env::handshake::as_client(&core.env, stream).await?;
     let reading = async {
-        let Invitation = reader.read().await?;
         core.with(|state| state.declare_to(core, map, place, who, outbox));
         loop {
             let message: ToNode = reader.read().await?;

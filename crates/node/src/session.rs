@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use shoal_disk::{Access, Device, Volume};
+use shoal_env::handshake::{self, WrongVersion};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::key::range;
-use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Greeting, Invitation, Purpose, ToNode, Welcome};
+use shoal_format::wire::{Greeting, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
 use tokio::sync::Notify;
 use tracing::{debug, info, warn};
@@ -62,9 +62,8 @@ pub async fn greet(
     let is_working = Notify::new();
     let greeting = async {
         let stream = env.secure(env.connect(&address).await?, Side::Client).await?;
-        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let (mut reader, outbox, writing) = handshake::as_client(env, stream).await?;
         let mut writing = writing.boxed();
-        let Invitation = reader.read().await?;
         outbox.send(&volume.hello(purpose()));
         loop {
             let greeting = tokio::select! {
@@ -94,10 +93,12 @@ pub async fn greet(
         late = silence => Err(late.into()),
         replaced = replaced(env, volume, lead.term, patience / 16) => return replaced.and(Err(no_leader("it was replaced"))),
     };
-    match greeted.map_err(|error: std::io::Error| no_leader(format!("{address}: {error}")))? {
-        Greeted { greeting: Greeting::WrongVersion { server }, .. } => Err(Error::Refused(format!(
-            "it speaks protocol {server} and we speak {PROTOCOL_VERSION}; run the same release everywhere"
-        ))),
+    let explain = |error: std::io::Error| match WrongVersion::inside(&error) {
+        Some(why) => Error::Refused(why.to_string()),
+        None => no_leader(format!("{address}: {error}")),
+    };
+    match greeted.map_err(explain)? {
+        Greeted { greeting: Greeting::Outdated(why), .. } => Err(shoal_disk::Error::from(why).into()),
         Greeted { greeting: Greeting::WrongVolume, .. } => {
             Err(no_leader(format!("{address} serves another volume, or another copy of this one")))
         }

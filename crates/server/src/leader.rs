@@ -1,6 +1,6 @@
 //! One server's time as the leader: it starts the parts, joins them to one another, and stops them. No part uses it.
 //!
-//! Mutexes nest only in this order: the roster, the locks or the lock servers, the view, and then the allocator or the backlog.
+//! Mutexes nest only in this order: the roster, the peers, the locks or the lock servers, the view, and then the allocator or the backlog.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -36,6 +36,7 @@ use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
 use crate::upgrade::Upgrader;
+use crate::upgrade::rolling::Peers;
 use crate::view::Publisher;
 use crate::watchdog;
 use crate::workers::hiring::Hiring;
@@ -228,6 +229,7 @@ impl Leader {
             probes: Probes::new(env, volume.clone(), settings.heartbeat),
             damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
             workers: workers.clone(),
+            peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
         let spreader = Arc::new(Spreader {

@@ -15,7 +15,7 @@
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
-//! | `upgrade` | Brings a volume of an earlier format up to date |
+//! | `upgrade` | Knows each process's release, and brings a volume of an earlier one up to date |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
@@ -150,7 +150,7 @@ impl Server {
                 let term = tokio::select! {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside, &mut has_seen_led) => won?,
-                    never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
+                    unfit = workers::helping::help(&self.env, &self.settings, &observer, &address) => return Err(unfit),
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);

@@ -31,6 +31,7 @@ pub async fn mkfs_for(
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
     let mut state = State::new(volume.labels().copied());
+    state.features.set_release(&env.release());
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();

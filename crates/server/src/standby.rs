@@ -10,9 +10,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_disk::Volume;
 use shoal_env::{Env, Lane, Listener, Side, Stream};
-use shoal_format::limits::PROTOCOL_VERSION;
-use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
-use shoal_format::{Settings, VolumeId, codec};
+use shoal_format::wire::{Greeting, Hello, Purpose};
+use shoal_format::{Settings, VolumeId};
 
 use crate::duty::Duty;
 use crate::locks;
@@ -74,13 +73,10 @@ pub async fn serve(
 
 /// Anybody who takes us for the leader is hung up on.
 async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, ()>> {
-    let mut stream = duties.env.secure(stream, Side::Server).await?;
-    shoal_env::write_frame(&mut stream, &Invitation).await?;
-    let (mut reader, outbox, writing) = shoal_env::split(stream);
-    let purpose = match codec::decode(&reader.read_bytes().await?, "hello") {
-        Ok(Hello { version: PROTOCOL_VERSION, volume, purpose, .. }) if volume == duties.volume => {
-            Some(purpose)
-        }
+    let stream = duties.env.secure(stream, Side::Server).await?;
+    let (_, (mut reader, outbox, writing)) = shoal_env::handshake::as_server(&duties.env, stream).await?;
+    let purpose = match reader.read().await {
+        Ok(Hello { volume, purpose, .. }) if volume == duties.volume => Some(purpose),
         _ => None,
     };
     match (purpose, duties.searches.get()) {

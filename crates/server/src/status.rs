@@ -16,6 +16,7 @@ use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::probes::Probes;
+use crate::upgrade::rolling::Peers;
 use crate::view::{self, Published};
 use crate::workers::Workers;
 
@@ -35,6 +36,7 @@ pub struct Reporter {
     pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
+    pub peers: Arc<Peers>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -53,6 +55,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
+    let processes = reporter.peers.processes();
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -110,6 +113,9 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
+        upgraded_to: published.state.features.release(),
+        can_upgrade: !published.state.features.upgrade().is_empty(),
+        processes,
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers

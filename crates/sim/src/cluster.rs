@@ -72,7 +72,18 @@ struct State {
 impl Cluster {
     /// Makes a volume, starts its stores and servers, and runs `director` on them.
     pub fn run(seed: u64, shape: Shape, director: impl AsyncFnOnce(&Arc<Cluster>)) -> Outcome {
+        Self::run_prepared(seed, shape, |_| (), director)
+    }
+
+    /// The same, with `prepare` called before any process starts.
+    pub fn run_prepared(
+        seed: u64,
+        shape: Shape,
+        prepare: impl FnOnce(&World),
+        director: impl AsyncFnOnce(&Arc<Cluster>),
+    ) -> Outcome {
         let mut outcome = World::run(seed, shape.physics, async |world| {
+            prepare(world);
             let media = (0..shape.disks).map(|_| Arc::new(Memory::new(shape.disk_bytes))).collect();
             let cluster = Arc::new(Cluster {
                 world: world.clone(),

@@ -17,7 +17,6 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use shoal_env::{Instant, Mark, Stream, Wire};
-use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, Request, chunk, command, error};
 use shoal_format::reservation::Access;
@@ -123,7 +122,7 @@ impl Connection {
         };
         let received = self.wire.received();
         let Poll::Ready(payload) = self.wire.poll_receive(context, request.payload())? else {
-            if self.wire.received() > received && self.dialect == Dialect::Shoal {
+            if self.wire.received() > received && self.dialect > Dialect::Structured {
                 self.tell_of_arriving(request);
             }
             return Poll::Pending;
@@ -216,7 +215,7 @@ impl Connection {
             command::READ => inside && len <= nbd::MAX_REQUEST.into(),
             command::FLUSH => true,
             command::BLOCK_STATUS => inside && self.dialect >= Dialect::Structured,
-            command::CONTROL => self.dialect == Dialect::Shoal,
+            command::CONTROL => self.dialect > Dialect::Structured,
             _ => false,
         };
         if valid { self.session.check() } else { Err(Refusal::Error(error::INVALID)) }
@@ -266,8 +265,7 @@ impl Connection {
                 })
                 .boxed(),
             command::CONTROL => async move {
-                let control =
-                    codec::decode(&payload, "control").map_err(|_| Refusal::Error(error::INVALID))?;
+                let control = dialect.control(&payload).ok_or(Refusal::Error(error::INVALID))?;
                 Ok(dialect.answer(cookie, &gate.control(session, control).await?))
             }
             .boxed(),

@@ -3,14 +3,16 @@
 use bytes::BufMut;
 use shoal_format::codec;
 use shoal_format::nbd::{self, Chunk, Request, chunk};
-use shoal_format::reservation::Answer;
+use shoal_format::release::speaking;
+use shoal_format::reservation::{Answer, Control};
 
 /// What a client understands. Each includes the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Dialect {
     Simple,
     Structured,
-    Shoal,
+    /// With its protocol.
+    Shoal(u32),
 }
 
 impl Dialect {
@@ -41,9 +43,16 @@ impl Dialect {
         (reply, start)
     }
 
+    pub fn control(self, payload: &[u8]) -> Option<Control> {
+        let Self::Shoal(protocol) = self else { return None };
+        speaking(protocol, || codec::decode(payload, "control")).ok()
+    }
+
     pub fn answer(self, cookie: u64, answer: &Answer) -> Vec<u8> {
         match self {
-            Self::Shoal => self.reply(cookie, chunk::ANSWER, &codec::encode(answer)),
+            Self::Shoal(protocol) => {
+                self.reply(cookie, chunk::ANSWER, &speaking(protocol, || codec::encode(answer)))
+            }
             _ => self.reply(cookie, chunk::NONE, &[]),
         }
     }

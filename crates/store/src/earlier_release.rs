@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use shoal_env::{Env, Instant};
-use shoal_format::limits::{FORMAT_VERSION, QUIET_BEFORE_UPGRADE, SECTOR};
+use shoal_format::limits::{FORMAT_VERSION, OLDEST_PROTOCOL, QUIET_BEFORE_UPGRADE, SECTOR};
 use shoal_format::nbd::option;
 use shoal_format::reservation::Unwelcome;
 use shoal_format::superblock::{self, LABEL_OFFSETS};
@@ -35,7 +35,7 @@ impl EarlierRelease {
 
     /// For an option of NBD's handshake that we don't support.
     pub fn hear(&self, unsupported: u32, now: Instant) {
-        if (option::HELLO & !0xffff..option::HELLO).contains(&unsupported) {
+        if option::protocol_of(unsupported).is_some_and(|protocol| protocol < OLDEST_PROTOCOL) {
             self.start_listening(now);
         }
     }

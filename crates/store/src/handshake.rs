@@ -10,6 +10,7 @@ use shoal_env::{Side, Stream};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, option, reply};
+use shoal_format::release::speaking;
 use shoal_format::reservation::{Access, Hello, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -36,7 +37,7 @@ pub async fn negotiate(
     }
     let size = shared.medium.size();
     let export = [&size.to_be_bytes()[..], &nbd::EXPORT_FLAGS.to_be_bytes()].concat();
-    let link = shared.env.random();
+    let (link, release) = (shared.env.random(), shared.env.release());
     let anonymous =
         Hello { access: Access::Observer, link, attempt: 0, seen: None, written: None, is_witness: false };
     let (mut needs_tls, mut dialect) = (shared.env.has_keys(), Dialect::Simple);
@@ -45,7 +46,7 @@ pub async fn negotiate(
         let (option, data) = receive(&mut stream).await?;
         let say = |kind, data: &[u8]| nbd::encode_option_reply(option, kind, data);
         let ack = say(reply::ACK, &[]);
-        let mut session = None;
+        let (mut session, protocol) = (None, option::protocol_of(option).unwrap_or_default());
         let replies = match option {
             option::ABORT => {
                 send(&mut stream, &ack).await?;
@@ -61,8 +62,9 @@ pub async fn negotiate(
             option::EXPORT_NAME if needs_tls => break,
             _ if needs_tls => say(reply::TLS_REQUIRED, b"use the cluster's keys"),
 
-            option::HELLO => {
-                let hello: Hello = codec::decode(&data, "hello").map_err(io::Error::other)?;
+            _ if release.protocols().contains(&protocol) => {
+                let hello: Hello =
+                    speaking(protocol, || codec::decode(&data, "hello")).map_err(io::Error::other)?;
                 let is_free = match is_local {
                     true => Ok(()),
                     false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,
@@ -73,10 +75,16 @@ pub async fn negotiate(
                 };
                 let welcome = {
                     let state = &gate.inner.lock().state;
-                    Welcome { size, progress: state.past.now, copy: state.copy.clone() }
+                    Welcome {
+                        size,
+                        progress: state.past.now,
+                        copy: state.copy.clone(),
+                        release: release.clone(),
+                    }
                 };
-                let verdict = say(reply::ACK, &codec::encode(&opened.as_ref().map(|_| welcome)));
-                (session, dialect) = (Some(opened), Dialect::Shoal);
+                let verdict =
+                    say(reply::ACK, &speaking(protocol, || codec::encode(&opened.as_ref().map(|_| welcome))));
+                (session, dialect) = (Some(opened), Dialect::Shoal(protocol));
                 verdict
             }
             // There is one export, whatever name it is asked for by.

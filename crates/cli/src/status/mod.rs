@@ -1,5 +1,6 @@
 //! `shoal status`: what the leader knows. `top` shares the way of asking, and the [`words`].
 
+mod releases;
 pub mod words;
 
 use std::fmt::Write;
@@ -106,6 +107,7 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
             server.locked_ranges
         )?;
     }
+    writeln!(text, "Release  {}", releases::summary(status).join("\n         "))?;
     let unmended = Vec::from_iter(status.members.iter().filter(|member| member.has_unsafe_sendfile));
     if let Some(first) = unmended.first() {
         let (name, others) = (words::name(&first.name), unmended.len() - 1);
@@ -170,6 +172,20 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     }
     if listed.len() < status.members.len() {
         writeln!(text, "\n--all lists the {} live members too.", status.members.len() - listed.len())?;
+    }
+
+    let processes = if all {
+        Vec::from_iter(&status.processes)
+    } else {
+        releases::behind(status).take(MEMBERS).collect()
+    };
+    let width = processes.iter().map(|process| process.to_string().len()).fold(16, usize::max);
+    if !processes.is_empty() {
+        writeln!(text, "\n{:width$}  RELEASE", if all { "PROCESS" } else { "STILL TO RESTART" })?;
+    }
+    for process in processes {
+        let release = process.release.as_ref().map_or("unknown".into(), ToString::to_string);
+        writeln!(text, "{:width$}  {release}", process.to_string())?;
     }
 
     if !status.waits.is_empty() {

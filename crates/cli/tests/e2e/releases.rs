@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use shoal_disk::recover::{Recovered, recover};
 use shoal_disk::{Access, Volume};
 use shoal_env::{RealHost, Threads};
-use shoal_format::features::Features;
+use shoal_format::features::{RESERVE, SHORT_ITEMS};
 use shoal_format::limits::{FORMAT_VERSION, OLDEST_FORMAT};
 use shoal_format::pieces::PIECE_BYTES;
 use shoal_format::{Key, Kind};
@@ -88,7 +88,7 @@ fn lead_and_mount(scratch: &Scratch, flags: &str) -> (Daemon, Daemon) {
 }
 
 fn await_upgrade(scratch: &Scratch, flags: &str) {
-    let all = serde_json::json!(Features::of_new_volume().names());
+    let all = serde_json::json!([RESERVE, SHORT_ITEMS]);
     eventually(|| (scratch.json(&format!("shoal status --json {flags}"))["features"] == all).then_some(()));
 }
 

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use shoal_format::codec;
 use shoal_format::nbd::{Request, WINDOW, command};
+use shoal_format::release::speaking;
 use shoal_format::reservation::Control;
 
 use crate::Result;
@@ -45,6 +46,15 @@ impl Call {
     pub fn control(control: &Control) -> Self {
         let payload = Bytes::from(codec::encode(control));
         Self { payload: vec![payload.clone()], ..Self::new(command::CONTROL, 0, payload.len() as u32) }
+    }
+
+    /// `None` for all but a control, which are alike in every protocol.
+    pub fn in_protocol(&self, protocol: u32) -> Option<Self> {
+        let payload = self.payload.first().filter(|_| self.request.command == command::CONTROL)?;
+        let control = codec::decode(payload, "control").expect("we encoded it");
+        let mut call = speaking(protocol, || Self::control(&control));
+        call.request.cookie = self.request.cookie;
+        Some(call)
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use shoal_env::{Side, Stream};
 use shoal_format::codec;
 use shoal_format::nbd::{self, option, reply};
+use shoal_format::release::speaking;
 use shoal_format::reservation::{Hello, Unwelcome, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -91,6 +92,7 @@ impl Dialler {
         Ok(match verdict {
             Ok(welcome) => {
                 self.store.saw(welcome.progress);
+                self.store.release.lock().clone_from(&welcome.release);
                 Ok((stream, welcome))
             }
             Err(Unwelcome::Fenced) => Err(Error::Fenced),
@@ -115,13 +117,20 @@ impl Dialler {
             }
             stream = self.store.env.secure(stream, Side::Client).await?;
         }
-        match negotiate(&mut stream, option::HELLO, &codec::encode(&self.hello)).await? {
-            (reply::ACK, data) => Ok((stream, codec::decode(&data, "welcome").map_err(io::Error::other)?)),
-            (reply::TLS_REQUIRED, _) => Err(denied("it requires TLS; give the cluster's keys")),
-            _ => Err(denied(
-                "it speaks NBD, but not this version of Shoal's protocol; run the same release everywhere",
-            )),
+        for protocol in self.store.env.release().protocols().rev() {
+            let hello = speaking(protocol, || codec::encode(&self.hello));
+            match negotiate(&mut stream, option::hello_in(protocol), &hello).await? {
+                (reply::ACK, data) => {
+                    let verdict = speaking(protocol, || codec::decode(&data, "welcome"));
+                    return Ok((stream, verdict.map_err(io::Error::other)?));
+                }
+                (reply::TLS_REQUIRED, _) => return Err(denied("it requires TLS; give the cluster's keys")),
+                _ => {}
+            }
         }
+        Err(denied(
+            "it speaks NBD, but not this version of Shoal's protocol; run the same release everywhere, or neighbouring ones",
+        ))
     }
 }
 

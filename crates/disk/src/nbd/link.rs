@@ -20,7 +20,9 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use shoal_env::{Lane, Mark, Signal, Stream, Task, Wire};
+use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::nbd::{Chunk, chunk, command, error};
+use shoal_format::release::speaking;
 use shoal_format::reservation::{Answer, Welcome};
 use shoal_format::{Malformed, codec};
 use tokio::sync::mpsc;
@@ -141,6 +143,8 @@ struct Driver {
 
 struct Connection {
     wire: Wire,
+    /// Calls outlast a connection, so they and their answers are kept in our newest protocol, and translated if this is another.
+    protocol: u32,
     /// The header of the reply that is arriving.
     arriving: Option<Chunk>,
     tick: BoxFuture<'static, ()>,
@@ -179,8 +183,9 @@ impl Driver {
         let store = self.dialler.store.clone();
         loop {
             let (wire, tick) = (Wire::new(stream), store.env.sleep(TICK));
+            let protocol = welcome.release.protocol.min(PROTOCOL_VERSION);
             let mut connection =
-                Connection { wire, arriving: None, tick, received_at_tick: 0, silent_ticks: 0 };
+                Connection { wire, protocol, arriving: None, tick, received_at_tick: 0, silent_ticks: 0 };
             match poll_fn(|context| {
                 self.turn(&mut connection, context).err().map_or(Poll::Pending, Poll::Ready)
             })
@@ -211,7 +216,7 @@ impl Driver {
             self.calls.add(call);
         }
         while let Poll::Ready((header, body)) = connection.poll_reply(context)? {
-            self.take_reply(header, body)?;
+            self.take_reply(header, body, connection.protocol)?;
         }
         while connection.tick.poll_unpin(context).is_ready() {
             self.tick(connection)?;
@@ -226,7 +231,7 @@ impl Driver {
         Ok(())
     }
 
-    fn take_reply(&mut self, header: Chunk, mut body: Bytes) -> Result<(), Break> {
+    fn take_reply(&mut self, header: Chunk, mut body: Bytes, protocol: u32) -> Result<(), Break> {
         let store = &self.dialler.store;
         let request = self.calls.sent(header.cookie).ok_or(Malformed("NBD reply: nothing asked for it"))?;
         store.clogs.answers.fetch_add(1, SeqCst);
@@ -235,10 +240,10 @@ impl Driver {
             (command::READ, chunk::DATA) if body.len() == request.len as usize + 8 => Ok(body.slice(8..)),
             (command::WRITE | command::DISCARD, chunk::NONE) => Ok(body),
             (command::FLUSH | command::CONTROL, chunk::ANSWER) => {
-                let answer: Answer = codec::decode(&body, "answer from the store")?;
+                let answer: Answer = speaking(protocol, || codec::decode(&body, "answer from the store"))?;
                 store.saw(answer.progress);
                 answer.written.inspect(|written| store.hear(*written));
-                Ok(body)
+                Ok(if protocol == PROTOCOL_VERSION { body } else { codec::encode(&answer).into() })
             }
             (_, chunk::ERROR) => Err(match body.try_get_u32().map_err(|_| Malformed("NBD error"))? {
                 error::FENCED => return Err(Break::ForGood(Error::Fenced)),
@@ -284,6 +289,9 @@ impl Driver {
 
 impl Connection {
     fn queue(&mut self, call: &Call) {
+        let translated =
+            (self.protocol != PROTOCOL_VERSION).then(|| call.in_protocol(self.protocol)).flatten();
+        let call = translated.as_ref().unwrap_or(call);
         self.wire.queue(call.request.encode().into());
         call.payload.iter().for_each(|part| self.wire.queue(part.clone()));
     }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use shoal_env::{Env, Stream};
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{MAX_REQUEST, command};
+use shoal_format::release::Release;
 use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
 use shoal_format::superblock::Label;
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
@@ -67,12 +68,23 @@ struct Store {
     seen: Mutex<Option<Progress>>,
     written: Mutex<Option<Written>>,
     clogs: Arc<Clogs>,
+    /// As of the latest handshake.
+    release: Mutex<Release>,
 }
 
 impl Store {
     fn new(env: &Env, name: &str, connect: Connect, is_witness: bool) -> Arc<Self> {
-        let (seen, written, clogs) = Default::default();
-        Arc::new(Self { env: env.clone(), name: name.into(), connect, is_witness, seen, written, clogs })
+        let (seen, written, clogs, release) = Default::default();
+        Arc::new(Self {
+            env: env.clone(),
+            name: name.into(),
+            connect,
+            is_witness,
+            seen,
+            written,
+            clogs,
+            release,
+        })
     }
 
     fn saw(&self, progress: Progress) {
@@ -166,6 +178,10 @@ impl Disk for NbdDisk {
 
     fn size(&self) -> u64 {
         self.bounds.size
+    }
+
+    fn release(&self) -> Option<Release> {
+        Some(self.store.release.lock().clone())
     }
 
     fn failure(&self) -> Option<Error> {

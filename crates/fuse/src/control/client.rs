@@ -9,11 +9,12 @@ use std::path::Path;
 use bytes::{Buf, Bytes};
 use rustix::fs::{Mode, OFlags};
 use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::status::Status;
 use shoal_format::{Ino, Tag, codec};
 use shoal_node::{Batches, Count, Hit, Once, Pass, Query, Retag};
 
-use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
+use super::{Ask, IN_PROTOCOL, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
 
 /// Any other file system refuses our `ioctl`s, each in its own way.
 pub fn explain_refusal(error: io::Error) -> io::Error {
@@ -28,6 +29,7 @@ pub fn explain_refusal(error: io::Error) -> io::Error {
 struct Client {
     dir: File,
     unread: Bytes,
+    protocol: u32,
 }
 
 impl Client {
@@ -36,15 +38,26 @@ impl Client {
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
-        let client = Self { dir, unread: Bytes::new() };
-        let ask = codec::encode(ask);
+        let mut client = Self { dir, unread: Bytes::new(), protocol: 0 };
+        for protocol in PROTOCOLS.rev() {
+            client.protocol = protocol;
+            match client.send(ask) {
+                Err(error) if error.raw_os_error() == Some(libc::EPROTONOSUPPORT) => {}
+                sent => return sent.map(|()| client).map_err(explain_refusal),
+            }
+        }
+        Err(io::Error::other(
+            "the mount runs a release that is too far from this program's; use the same for both",
+        ))
+    }
+
+    fn send(&self, ask: &Ask) -> io::Result<()> {
+        let ask = speaking(self.protocol, || codec::encode(ask));
         if ask.len() > MAX_ASK {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
         }
-        for piece in ask.chunks(PACKET - 2) {
-            client.ioctl(SEND, wrap(piece)).map_err(explain_refusal)?;
-        }
-        Ok(client)
+        let asked = [&[IN_PROTOCOL][..], &self.protocol.to_le_bytes(), &ask].concat();
+        asked.chunks(PACKET - 2).try_for_each(|piece| self.ioctl(SEND, wrap(piece)).map(drop))
     }
 
     fn ioctl(&self, command: u32, mut packet: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -91,7 +104,9 @@ impl Client {
         let (mut len, mut encoded) = ([0; 4], Vec::new());
         self.read_exact(&mut len)?;
         self.take(u32::from_le_bytes(len).into()).read_to_end(&mut encoded)?;
-        match codec::decode(&encoded, "answer from the mount").map_err(io::Error::other)? {
+        match speaking(self.protocol, || codec::decode(&encoded, "answer from the mount"))
+            .map_err(io::Error::other)?
+        {
             Told::Failed { errno, message } => {
                 Err(io::Error::new(io::Error::from_raw_os_error(errno).kind(), message))
             }

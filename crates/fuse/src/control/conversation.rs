@@ -8,11 +8,12 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
+use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
 use super::seats::{Seat, Seats};
-use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, wrap};
+use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, split_protocol, wrap};
 use crate::owners::Asker;
 use crate::snapshots::{Prefix, split_top};
 
@@ -22,6 +23,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Conversation {
     asked: Vec<u8>,
+    /// That of the latest question.
+    protocol: u32,
     slow: Option<Slow>,
     unsent: Bytes,
     /// Held for as long as any of those is.
@@ -40,18 +43,19 @@ impl Slow {
     fn start(
         node: &Node,
         lane: Lane,
+        protocol: u32,
         work: impl Stream<Item = Result<Told, Error>> + Send + 'static,
     ) -> Self {
         let (sender, answers) = mpsc::channel(0);
-        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(|told| Ok(frame(told)));
+        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(move |told| Ok(frame(protocol, told)));
         Self { answers, _task: node.env().start(lane, work.forward(sender).map(drop)) }
     }
 }
 
 /// The bytes of an answer, and whether nothing will follow them.
-fn frame(told: Result<Told, Error>) -> (Bytes, bool) {
+fn frame(protocol: u32, told: Result<Told, Error>) -> (Bytes, bool) {
     let told = told.unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
-    match (frame_onto(&told, Vec::new()), told) {
+    match (speaking(protocol, || frame_onto(&told, Vec::new())), told) {
         (bytes, Told::Complete | Told::Status(_) | Told::Failed { .. }) => (bytes.into(), true),
         (bytes, _) => (bytes.into(), false),
     }
@@ -164,7 +168,12 @@ impl Conversation {
         const BAD: Error = Error::Invalid("a malformed request");
         if command == SEND {
             self.asked.extend(contents(packet).filter(|_| self.asked.len() < MAX_ASK).ok_or(BAD)?);
-            return Ok(Vec::new());
+            self.protocol = split_protocol(&self.asked).0;
+            return if PROTOCOLS.contains(&self.protocol) {
+                Ok(Vec::new())
+            } else {
+                Err(Error::WrongProtocol)
+            };
         }
         if !self.asked.is_empty() {
             (self.slow, self.unsent) = Default::default();
@@ -172,9 +181,11 @@ impl Conversation {
             if self.seat.take_if(|seat| Arc::strong_count(seat) > 1).is_some() {
                 self.seat = Some(Arc::new(seats.take(asker)?));
             }
-            let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
+            let asked = std::mem::take(&mut self.asked);
+            let ask = speaking(self.protocol, move || codec::decode(split_protocol(&asked).1, "request"))
+                .map_err(|_| BAD)?;
             if let Err(error) = self.begin(node, seats, asker, place, ask).await {
-                self.unsent = frame(Err(error)).0;
+                self.unsent = frame(self.protocol, Err(error)).0;
             }
         }
         if self.unsent.is_empty() {
@@ -198,7 +209,9 @@ impl Conversation {
         let seat = self.seat.clone().expect("it is taken before any exchange");
         let caller = caller(node, asker, (device, top), seat);
         match ask {
-            Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
+            Ask::Status => {
+                self.unsent = frame(self.protocol, Ok(Told::Status(Box::new(node.status().await?)))).0
+            }
             Ask::Search(search) => {
                 self.give_hits(node, top, search.begin(node, Vec::new(), top, caller.await?)?)
             }
@@ -217,14 +230,14 @@ impl Conversation {
                 }
                 let by = tagger(node, asker, top, device).await?;
                 let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
-                self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
+                self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
             }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });
-                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, counts));
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, self.protocol, counts));
             }
         }
         Ok(())
@@ -233,14 +246,16 @@ impl Conversation {
     fn give_hits(&mut self, node: &Node, top: Ino, search: Search) {
         let (env, (prefix, _)) = (node.env().clone(), Prefix::split(top));
         let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search, prefix));
-        self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
+        self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, self.protocol, hits));
     }
 
     async fn next(&mut self, node: &Node) -> (Bytes, bool) {
-        let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked"))) };
+        let Some(slow) = &mut self.slow else {
+            return frame(self.protocol, Err(Error::Invalid("nothing was asked")));
+        };
         match node.env().timeout(PATIENCE, slow.answers.next()).await {
-            Ok(answer) => answer.unwrap_or_else(|| frame(Err(Error::Left))),
-            Err(TimedOut) => frame(Ok(Told::Working)),
+            Ok(answer) => answer.unwrap_or_else(|| frame(self.protocol, Err(Error::Left))),
+            Err(TimedOut) => frame(self.protocol, Ok(Told::Working)),
         }
     }
 }

@@ -4,6 +4,8 @@
 //! length. Unlike a socket, this needs no address, works from any namespace, and the kernel vouches
 //! for who is asking, and for the directory, beneath which every answer is confined.
 //! Any user can ask, so what each can make the mount hold is bounded.
+//!
+//! The client may be of a neighbouring release. It names a protocol before its [`Ask`], and tries an older one if that is refused.
 
 mod client;
 mod conversation;
@@ -14,7 +16,7 @@ mod witness;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::filter::{Cell, Column};
-use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
+use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{Count, Hit, Retag};
@@ -28,6 +30,8 @@ pub use self::seats::Seats;
 const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
+/// Followed by the protocol (`u32`). No [`Ask`] starts so.
+const IN_PROTOCOL: u8 = 0x7f;
 const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
 /// In one batch of retags, or of inodes whose paths are wanted. Each takes some hundreds of bytes while it is followed, however short it is.
 const MAX_PATHS: usize = 1 << 14;
@@ -99,6 +103,12 @@ impl Told {
 
 pub fn is_ours(command: u32) -> bool {
     command == SEND || command == RECEIVE
+}
+
+/// The protocol that the start of a question names, or else the oldest, and the rest.
+fn split_protocol(asked: &[u8]) -> (u32, &[u8]) {
+    let named = asked.strip_prefix(&[IN_PROTOCOL]).and_then(|rest| rest.split_first_chunk());
+    named.map_or((OLDEST_PROTOCOL, asked), |(protocol, rest)| (u32::from_le_bytes(*protocol), rest))
 }
 
 fn wrap(contents: &[u8]) -> Vec<u8> {

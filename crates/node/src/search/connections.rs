@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
-use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Purpose, Reply, ToNode, ToServer};
 use tracing::debug;
 
 use crate::Result;
@@ -139,9 +139,8 @@ async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Inst
     let (env, connections) = (&core.env, &core.search_connections);
     let dialling = async {
         let stream = env.secure(env.connect(address).await?, Side::Client).await?;
-        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let (mut reader, outbox, writing) = shoal_env::handshake::as_client(env, stream).await?;
         let mut writing = Box::pin(writing);
-        let Invitation = reader.read().await?;
         outbox.send(&core.volume.hello(Purpose::Search(who)));
         let greeting = tokio::select! {
             biased;

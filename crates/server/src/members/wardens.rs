@@ -30,7 +30,7 @@ use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Stream};
 use shoal_format::Incarnation;
 use shoal_format::record::Record;
 use shoal_format::warden::{FromWarden, ToWarden};
-use shoal_format::wire::{Hello, Invitation, Purpose};
+use shoal_format::wire::{Hello, Purpose};
 use tracing::warn;
 
 use super::{LONGEST_DEAFNESS, Members, Roster, Seat};
@@ -200,9 +200,9 @@ impl Members {
     /// It has so much `time` to say hello.
     async fn call_warden(&self, who: Incarnation, stream: Stream, time: Duration) -> io::Result<()> {
         let (env, delivery) = (&self.env, Delivery::of(&stream));
-        let (mut reader, outbox, writing) =
-            shoal_env::split(env.timeout(time, env.secure(stream, Side::Client)).await??);
-        outbox.send(&Invitation);
+        let agreeing =
+            shoal_env::handshake::as_server(env, env.timeout(time, env.secure(stream, Side::Client)).await??);
+        let (_, (mut reader, outbox, writing)) = env.timeout(time, agreeing).await??;
         let talking = async {
             let Hello { volume, purpose, .. } = env.timeout(time, reader.read()).await??;
             if volume != self.volume.id() || !matches!(purpose, Purpose::Warden(of) if of == who) {

@@ -16,7 +16,7 @@ use shoal_disk::{Access, Meter, Volume};
 use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
 use shoal_format::follow::{CatchUp, Update};
 use shoal_format::journal::JournalPos;
-use shoal_format::wire::{Cost, Greeting, Invitation, Purpose};
+use shoal_format::wire::{Cost, Greeting, Purpose};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::{debug, info};
 
@@ -133,9 +133,9 @@ impl Follower {
     async fn connect(&self, leader: &str) -> io::Result<Infallible> {
         let Self { env, settings, .. } = self;
         let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
-        let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+        let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
+        let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
         let following = async {
-            let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::Follow { address: self.address.clone() };
             outbox.send(&self.observer.hello(purpose));
             let Greeting::Searching = env.timeout(settings.lease, reader.read()).await?? else {

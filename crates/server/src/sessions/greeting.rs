@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures::future;
 use shoal_env::{Mark, Outbox};
 use shoal_format::accounts::Standing;
-use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::features::Outdated;
 use shoal_format::record::Record;
+use shoal_format::release::{Release, speaking};
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
 use shoal_format::{Incarnation, Ino, codec};
@@ -19,6 +20,7 @@ use super::{Parts, broken, changes};
 use crate::locks::{Declared, Holder};
 use crate::members::{Posted, Roster};
 use crate::status;
+use crate::upgrade::rolling::{Entry, Who};
 
 /// What the record adds to a commit, and more.
 const COMMIT_OVERHEAD: u64 = 64;
@@ -43,64 +45,89 @@ pub enum Peer {
     },
 }
 
-/// Answers a hello.
-pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Result<Option<Peer>> {
-    let greeting = if codec::decode_front::<u32>(hello, "hello").map_err(broken)?.0 != PROTOCOL_VERSION {
-        Greeting::WrongVersion { server: PROTOCOL_VERSION }
-    } else {
-        let hello: Hello = codec::decode(hello, "hello").map_err(broken)?;
-        let is_ours = has_our_disks(parts, &hello).await;
-        match hello {
-            _ if !is_ours => Greeting::WrongVolume,
-            Hello { purpose: Purpose::Status, .. } => {
-                let (traffic, _) =
-                    futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
-                Greeting::Status(Box::new(status::report(&parts.reporter, traffic)))
-            }
-            Hello { purpose: Purpose::Help { name, threads }, .. } => {
-                return Ok(Some(Peer::Helper { name, threads }));
-            }
-            Hello { purpose: Purpose::Search(who), .. } => {
-                outbox.send(&Greeting::Searching);
-                return Ok(Some(Peer::Searcher(who)));
-            }
-            Hello { purpose: Purpose::Follow { address }, .. } => {
-                outbox.send(&Greeting::Searching);
-                return Ok(Some(Peer::Follower(address)));
-            }
-            Hello { purpose: Purpose::ServeLocks { address }, .. } => {
-                return Ok(Some(Peer::LockServer(address)));
-            }
-            Hello { purpose: Purpose::Warden(who), .. } => return Ok(Some(Peer::Warden(who))),
-            Hello { purpose: Purpose::Locks(_), .. } => return Err(broken("a hello for a lock server")),
-            Hello { purpose: Purpose::Order(order), .. } => {
-                Greeting::Obeyed(changes::obey(parts, order).await)
-            }
-            Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
+/// Answers a hello. The entry is to be kept for as long as the connection is.
+pub async fn greet(
+    parts: &Arc<Parts>,
+    release: Release,
+    hello: &[u8],
+    outbox: &Outbox,
+) -> io::Result<Option<(Peer, Entry)>> {
+    let refuse = |greeting| {
+        outbox.send::<Greeting>(&greeting);
+        Ok(None)
+    };
+    let hello: Hello = speaking(outbox.protocol(), || codec::decode(hello, "hello")).map_err(broken)?;
+    if !has_our_disks(parts, &hello).await {
+        return refuse(Greeting::WrongVolume);
+    }
+    // An operator's command reads no item, so it may be of any release that we can talk to.
+    if matches!(hello.purpose, Purpose::Status | Purpose::Order(_)) {
+        return answer(parts, hello, outbox).await.map(|_| None);
+    }
+    let entry = match parts.reporter.peers.enter(release) {
+        Ok(entry) => entry,
+        Err(needed) => return refuse(Greeting::Outdated(Outdated(needed))),
+    };
+    let peer = answer(parts, hello, outbox).await?;
+    match &peer {
+        Some(Peer::Node(who, ..) | Peer::Warden(who) | Peer::Searcher(who)) => {
+            entry.identify(Who::Node(*who))
+        }
+        Some(Peer::Follower(at) | Peer::LockServer(at) | Peer::Helper { name: at, .. }) => {
+            entry.identify(Who::Standby(at.clone()))
+        }
+        _ => {}
+    }
+    Ok(peer.map(|peer| (peer, entry)))
+}
+
+async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result<Option<Peer>> {
+    let greeting = match hello {
+        Hello { purpose: Purpose::Status, .. } => {
+            let (traffic, _) = futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
+            Greeting::Status(Box::new(status::report(&parts.reporter, traffic)))
+        }
+        Hello { purpose: Purpose::Help { name, threads }, .. } => {
+            return Ok(Some(Peer::Helper { name, threads }));
+        }
+        Hello { purpose: Purpose::Search(who), .. } => {
+            outbox.send(&Greeting::Searching);
+            return Ok(Some(Peer::Searcher(who)));
+        }
+        Hello { purpose: Purpose::Follow { address }, .. } => {
+            outbox.send(&Greeting::Searching);
+            return Ok(Some(Peer::Follower(address)));
+        }
+        Hello { purpose: Purpose::ServeLocks { address }, .. } => {
+            return Ok(Some(Peer::LockServer(address)));
+        }
+        Hello { purpose: Purpose::Warden(who), .. } => return Ok(Some(Peer::Warden(who))),
+        Hello { purpose: Purpose::Locks(_), .. } => return Err(broken("a hello for a lock server")),
+        Hello { purpose: Purpose::Order(order), .. } => Greeting::Obeyed(changes::obey(parts, order).await),
+        Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
+            Greeting::Evicted
+        }
+        Hello { purpose: Purpose::Join { name, token, attempt }, .. } => {
+            let who = join(parts, name, token).await?;
+            if parts.members.has_evicted(who) {
                 Greeting::Evicted
+            } else if parts.published.read().state.accounts.open(who).is_err() {
+                Greeting::Fenced { counter: None }
+            } else {
+                return welcome(parts, who, Declared::default(), &[], attempt, outbox).await;
             }
-            Hello { purpose: Purpose::Join { name, token, attempt }, .. } => {
-                let who = join(parts, name, token).await?;
-                if parts.members.has_evicted(who) {
-                    Greeting::Evicted
-                } else if parts.published.read().state.accounts.open(who).is_err() {
-                    Greeting::Fenced { counter: None }
-                } else {
-                    return welcome(parts, who, Declared::default(), &[], attempt, outbox).await;
-                }
+        }
+        Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
+            let standing =
+                parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
+            if let Some((Standing::Open, _)) = standing {
+                parts.env.mark(Mark::LocksRedeclared);
+                let declared = Declared { locks: &locks, file_locks: &file_locks };
+                return welcome(parts, who, declared, &behind, attempt, outbox).await;
             }
-            Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
-                let standing =
-                    parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
-                if let Some((Standing::Open, _)) = standing {
-                    parts.env.mark(Mark::LocksRedeclared);
-                    let declared = Declared { locks: &locks, file_locks: &file_locks };
-                    return welcome(parts, who, declared, &behind, attempt, outbox).await;
-                }
-                // A deposed leader wouldn't know the members that joined after its time.
-                parts.heartbeat.confirm().await;
-                Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
-            }
+            // A deposed leader wouldn't know the members that joined after its time.
+            parts.heartbeat.confirm().await;
+            Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
         }
     };
     outbox.send(&greeting);

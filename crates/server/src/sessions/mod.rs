@@ -14,7 +14,7 @@ use std::sync::Arc;
 use shoal_disk::Volume;
 use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Stream};
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Greeting, Invitation, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::debug;
 
@@ -73,16 +73,16 @@ pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future
 
 async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
-    let (mut reader, outbox, writing) = shoal_env::split(stream);
-    outbox.send(&Invitation);
+    let (release, (mut reader, outbox, writing)) =
+        env.timeout(patience, shoal_env::handshake::as_server(env, stream)).await??;
     let mut writing = Box::pin(writing);
     let greeting = async {
         let hello = reader.read_bytes_with(|| outbox.send(&Greeting::Working));
-        greet(parts, &env.timeout(patience, hello).await??, &outbox).await
+        greet(parts, release, &env.timeout(patience, hello).await??, &outbox).await
     };
-    let peer = tokio::select! {
+    let (peer, _entry) = tokio::select! {
         biased;
-        peer = greeting => peer?,
+        greeted = greeting => greeted?.unzip(),
         written = &mut writing => return written,
     };
     let peer = match (peer, parts.searches.clone()) {

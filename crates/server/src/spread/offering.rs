@@ -10,7 +10,7 @@ use shoal_env::{Env, FrameReader, Lane, Outbox, Side};
 use shoal_format::journal::JournalPos;
 use shoal_format::spread::{Report, Word};
 use shoal_format::state::State;
-use shoal_format::wire::{Invitation, Purpose};
+use shoal_format::wire::Purpose;
 use shoal_format::{Settings, Term};
 use tokio::sync::mpsc;
 use tracing::{debug, info};
@@ -52,9 +52,9 @@ impl Offer {
     async fn connect(&self, leader: &str, term: Term) -> io::Result<Infallible> {
         let Self { env, settings, .. } = self;
         let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
-        let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+        let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
+        let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
         let conversing = async {
-            let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::ServeLocks { address: self.address.clone() };
             outbox.send(&self.observer.hello(purpose));
             // Nothing is sent until we are needed, so a connection that has died would never show it.

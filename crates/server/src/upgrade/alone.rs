@@ -10,10 +10,11 @@ use std::io;
 use std::sync::Arc;
 
 use shoal_disk::{Access, Error, Result, Volume};
+use shoal_env::handshake::{self, WrongVersion};
 use shoal_env::{Env, Listener, Side, Stream};
-use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION, QUIET_BEFORE_UPGRADE, SECTOR};
+use shoal_format::limits::{FORMAT_VERSION, OLDEST_PROTOCOL, QUIET_BEFORE_UPGRADE, SECTOR};
 use shoal_format::superblock::{self, LABEL_OFFSETS};
-use shoal_format::wire::{Greeting, Invitation, Purpose};
+use shoal_format::wire::Invitation;
 use shoal_format::{DiskAddr, Settings, Term, codec};
 use tokio::sync::Notify;
 
@@ -50,17 +51,10 @@ pub async fn refuse_earlier_leader(
     };
     let asking = async {
         let stream = env.secure(env.connect(&address).await?, Side::Client).await?;
-        let (mut reader, outbox, writing) = shoal_env::split(stream);
-        let Invitation = reader.read().await?;
-        outbox.send(&observer.hello(Purpose::Status));
-        tokio::select! {
-            biased;
-            greeting = reader.read::<Greeting>() => greeting,
-            written = writing => Err(written.expect_err("we hold an outbox")),
-        }
+        handshake::as_client(env, stream).await.map(drop)
     };
     match env.timeout(settings.leader_timeout, asking).await {
-        Ok(Ok(Greeting::WrongVersion { .. })) => Err(in_use_by("a server")),
+        Ok(Err(error)) if WrongVersion::inside(&error).is_some() => Err(in_use_by("a server")),
         _ => Ok(()),
     }
 }
@@ -93,7 +87,7 @@ async fn hear(env: Env, stream: Stream, heard: Arc<Notify>) -> io::Result<std::f
     let mut stream = env.secure(stream, Side::Server).await?;
     shoal_env::write_frame(&mut stream, &Invitation).await?;
     let hello = shoal_env::split(stream).0.read_bytes().await?;
-    if codec::decode_front::<u32>(&hello, "hello").is_ok_and(|(version, _)| version < PROTOCOL_VERSION) {
+    if codec::decode_front::<u32>(&hello, "hello").is_ok_and(|(version, _)| version < OLDEST_PROTOCOL) {
         heard.notify_one();
     }
     Ok(std::future::ready(()))

@@ -7,9 +7,12 @@
 //!
 //! Each step is durable by itself, and a leader starts from the first that isn't done. The next checkpoint replaces
 //! the old one, and nothing waits for that.
+//!
+//! Within today's format, a leader upgrades nothing by itself: see [`rolling`].
 
 pub mod alone;
 mod long_items;
+pub mod rolling;
 
 use std::sync::Arc;
 

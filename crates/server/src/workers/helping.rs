@@ -9,10 +9,13 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_disk::{Access, Volume};
+use shoal_disk::{Access, Error, Volume};
+use shoal_env::handshake::WrongVersion;
 use shoal_env::{Env, FrameReader, Lane, Mark, Outbox, Side};
+use shoal_format::features::Outdated;
+use shoal_format::limits::OLDEST_PROTOCOL;
 use shoal_format::settings::Misdeed;
-use shoal_format::wire::{Greeting, Invitation, Purpose};
+use shoal_format::wire::{Greeting, Purpose};
 use shoal_format::work::{FromHelper, Job, Product, ToHelper};
 use shoal_format::{Settings, Term};
 use tracing::debug;
@@ -25,8 +28,8 @@ use crate::space::Need;
 /// attempts may hold a few shards up.
 const LONGEST_PAUSE: u32 = 256;
 
-/// Helps whoever leads, until it is dropped.
-pub async fn help(env: &Env, settings: &Settings, observer: &Volume, address: &str) -> Infallible {
+/// Helps whoever leads, until it is dropped. It ends if a server of our release could never take that leader's place.
+pub async fn help(env: &Env, settings: &Settings, observer: &Volume, address: &str) -> Error {
     let (mut term, mut pause, mut beats_left) = (Term::default(), 1, 0);
     loop {
         let lead = observer.arbiter().lead().await.unwrap_or_default();
@@ -37,12 +40,25 @@ pub async fn help(env: &Env, settings: &Settings, observer: &Volume, address: &s
             let (began, mut was_hired) = (env.now(), false);
             let Err(why) = offer(env, settings, observer, &leader, address, &mut was_hired).await;
             debug!("not helping {leader}: {why}");
+            if let Some(error) = unfit_to_lead(&leader, why) {
+                return error;
+            }
             let has_lasted = env.now() - began > settings.heartbeat * LONGEST_PAUSE;
             pause = if has_lasted { 1 } else { (pause << u32::from(was_hired)).min(LONGEST_PAUSE) };
             beats_left = pause;
         }
         env.sleep(settings.heartbeat).await;
         beats_left = beats_left.saturating_sub(1);
+    }
+}
+
+fn unfit_to_lead(leader: &str, refusal: io::Error) -> Option<Error> {
+    match WrongVersion::inside(&refusal) {
+        // We would fence all its nodes. A leader that is too new may yet be replaced by one of ours.
+        Some(why) if why.server < OLDEST_PROTOCOL => {
+            Some(Error::Volume(format!("can't stand by for {leader}: {why}")))
+        }
+        _ => refusal.downcast::<Outdated>().ok().map(Error::from),
     }
 }
 
@@ -55,14 +71,16 @@ async fn offer(
     was_hired: &mut bool,
 ) -> io::Result<Infallible> {
     let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
-    let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+    let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
+    let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
     let working = async {
         let hiring = async {
-            let Invitation = reader.read().await?;
             let purpose = Purpose::Help { name: address.into(), threads: threads(settings) };
             outbox.send(&observer.hello(purpose));
-            let Greeting::Hired(who) = reader.read().await? else {
-                return Err(io::Error::other("it declined"));
+            let who = match reader.read().await? {
+                Greeting::Hired(who) => who,
+                Greeting::Outdated(why) => return Err(io::Error::other(why)),
+                _ => return Err(io::Error::other("it declined")),
             };
             // Readers ask only the leader. What a job caches is the inner pages and the last leaves of its shards.
             let cached = observer.reopen(Access::Node(who), settings.server_cache_bytes / 4).await;

@@ -25,7 +25,7 @@ use shoal_format::limits::MAX_BLOCK;
 use shoal_format::page::Page;
 use shoal_format::record::Record;
 use shoal_format::state::State;
-use shoal_format::wire::{Call, Greeting, Hello, Invitation, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Hello, ToNode, ToServer};
 use shoal_format::{Ino, Settings, Tag, codec, nbd};
 use shoal_node::{New, Node, Query};
 
@@ -89,10 +89,12 @@ impl Relay {
     async fn connect(self: Arc<Self>, env: Env, node: Stream) {
         let address = self.server.lock().clone();
         let Ok(server) = env.connect(&address).await else { return };
-        let ((from_node, to_node, a), (mut from_server, to_server, b)) =
-            (shoal_env::split(node), shoal_env::split(server));
-        to_node.send(&Invitation);
-        let Ok(Invitation) = from_server.read().await else { return };
+        let Ok((_, (from_node, to_node, a))) = shoal_env::handshake::as_server(&env, node).await else {
+            return;
+        };
+        let Ok((from_server, to_server, b)) = shoal_env::handshake::as_client(&env, server).await else {
+            return;
+        };
         let up = self.pass::<Hello, ToServer>(from_node, to_server, 0);
         // What the server said last is passed on before the connection ends.
         let down = async { futures::join!(self.pass::<Greeting, ToNode>(from_server, to_node, 1), a).0 };

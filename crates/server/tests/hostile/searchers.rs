@@ -4,6 +4,7 @@ use std::io;
 
 use shoal_env::{FrameReader, Stream, write_frame};
 use shoal_format::Incarnation;
+use shoal_format::release::Agreement;
 use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
 use tokio::io::{ReadHalf, WriteHalf};
 
@@ -16,6 +17,8 @@ impl Searcher {
         let (reader, mut writer) = tokio::io::split(rig.env.connect(address).await.unwrap());
         let (mut reader, volume) = (FrameReader::new(reader), rig.volume().await);
         let Invitation = reader.read().await.unwrap();
+        write_frame(&mut writer, &rig.env.release()).await.unwrap();
+        let _: Agreement = reader.read().await.unwrap();
         let hello = volume.hello(Purpose::Search(who));
         write_frame(&mut writer, &hello).await.unwrap();
         assert!(matches!(reader.read().await, Ok(Greeting::Searching)));

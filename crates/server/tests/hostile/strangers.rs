@@ -6,6 +6,7 @@ use std::{fs, io};
 use futures::future::join_all;
 use shoal_disk::Access;
 use shoal_env::{Env, FrameReader, Keys, Lane, Mark, Side, write_frame};
+use shoal_format::release::Agreement;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
 use shoal_format::{Incarnation, Ino};
 use shoal_node::New;
@@ -15,9 +16,11 @@ use crate::rig::{Rig, host, run, settings};
 
 async fn say(env: &Env, address: &str, hello: &Hello) -> io::Result<Greeting> {
     let mut stream = env.secure(env.connect(address).await?, Side::Client).await?;
+    write_frame(&mut stream, &env.release()).await?;
     write_frame(&mut stream, hello).await?;
     let mut reader = FrameReader::new(stream);
     let Invitation = reader.read().await?;
+    let _: Agreement = reader.read().await?;
     reader.read().await
 }
 

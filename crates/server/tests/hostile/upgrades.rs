@@ -6,8 +6,8 @@ use futures::{StreamExt, stream};
 use shoal_disk::recover::recover;
 use shoal_disk::{Access, Error, Volume};
 use shoal_env::{Env, Lane, write_frame};
-use shoal_format::features::{Features, UnknownFeature};
-use shoal_format::limits::{FORMAT_VERSION, OLDEST_FORMAT, PROTOCOL_VERSION};
+use shoal_format::features::{Features, RESERVE, SHORT_ITEMS, UnknownFeature};
+use shoal_format::limits::{FORMAT_VERSION, OLDEST_FORMAT, OLDEST_PROTOCOL};
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, CheckpointIndex, SUPERBLOCK_OFFSETS, Superblock};
 use shoal_format::{DiskAddr, codec, journal, nbd};
@@ -24,7 +24,7 @@ async fn upgrade(env: &Env, kept: &Kept) {
     let upgrading = async {
         let _node = Node::join(env, kept.devices(), "node", settings()).await.unwrap();
         let observer = Volume::open(&kept.devices(), Access::Observer, 0).await.unwrap();
-        while server.status().is_none_or(|status| status.features != Features::of_new_volume().names())
+        while server.status().is_none_or(|status| status.features != [RESERVE, SHORT_ITEMS])
             || !recover(&observer).await.is_ok_and(|recovered| recovered.format == FORMAT_VERSION)
         {
             env.sleep(5 * MOMENT).await;
@@ -92,7 +92,7 @@ fn a_server_that_hears_a_mount_of_an_earlier_release_writes_nothing_and_gives_th
         let dialling = async {
             loop {
                 let mut stream = env.connect(&address).await.unwrap();
-                let _ = write_frame(&mut stream, &(PROTOCOL_VERSION - 1, "in some other layout")).await;
+                let _ = write_frame(&mut stream, &(OLDEST_PROTOCOL - 1, "in some other layout")).await;
                 let mut said = Vec::new();
                 let _ = stream.read_to_end(&mut said).await;
                 assert!(said.len() <= 4, "more than an invitation makes such a mount give up: {said:?}");
@@ -121,7 +121,7 @@ fn a_store_opens_an_old_disk_only_once_the_earlier_release_has_stopped_dialling(
         let _serving = env.start(Lane::Prompt, async move { store.serve(listener).await });
         let dial = async || {
             let mut stream = env.connect(&address).await.unwrap();
-            let hello = nbd::encode_option(nbd::option::HELLO - 1, &[]);
+            let hello = nbd::encode_option(nbd::option::hello_in(OLDEST_PROTOCOL - 1), &[]);
             stream.write_all(&[&nbd::FIXED_NEWSTYLE.to_be_bytes()[..], &hello].concat()).await.unwrap();
             stream.read_exact(&mut [0; nbd::GREETING.len() + nbd::OPTION_REPLY_BYTES]).await.unwrap();
         };

@@ -4,7 +4,8 @@ use shoal_disk::{Access, Error};
 use shoal_env::{FrameReader, Lane, write_frame};
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::nbd::{self, reply};
-use shoal_format::wire::{Greeting, Invitation};
+use shoal_format::release::{Agreement, PROTOCOLS};
+use shoal_format::wire::Invitation;
 use shoal_node::Node;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -15,9 +16,9 @@ fn a_server_tells_a_node_of_another_version_its_own_whatever_the_rest_of_the_hel
     run(None, async |env| {
         let rig = Rig::new(env, settings()).await;
         let (running, node) = (rig.serve(false, None).await, rig.join().await);
-        for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
+        for version in [PROTOCOLS.start() - 1, PROTOCOL_VERSION + 1] {
             let mut stream = env.connect(&running.address).await.unwrap();
-            write_frame(&mut stream, &(version, "in some other layout")).await.unwrap();
+            write_frame(&mut stream, &(version, version, "in some other layout")).await.unwrap();
             let mut reader = FrameReader::new(stream);
             let Invitation = reader.read().await.unwrap();
             // Every release reads these two bytes alike.
@@ -35,7 +36,7 @@ fn a_node_gives_up_on_a_server_of_another_version_and_names_both() {
         let _answering = env.start(Lane::Prompt, async move {
             let mut stream = listener.accept().await?;
             write_frame(&mut stream, &Invitation).await?;
-            write_frame(&mut stream, &Greeting::WrongVersion { server: 99 }).await?;
+            write_frame(&mut stream, &Agreement::WrongVersion { server: 99 }).await?;
             stream.read_to_end(&mut Vec::new()).await
         });
         let refusal = Node::join(env, rig.devices(), "node", settings()).await.err().unwrap().to_string();
@@ -52,7 +53,9 @@ fn a_store_of_another_version_is_refused_and_not_taken_for_unreachable() {
         let _answering = env.start(Lane::Prompt, async move {
             let mut stream = listener.accept().await?;
             stream.write_all(nbd::GREETING).await?;
-            stream.write_all(&nbd::encode_option_reply(nbd::option::HELLO, reply::UNSUPPORTED, &[])).await?;
+            for hello in PROTOCOLS.rev().map(nbd::option::hello_in) {
+                stream.write_all(&nbd::encode_option_reply(hello, reply::UNSUPPORTED, &[])).await?;
+            }
             stream.flush().await?;
             stream.read_to_end(&mut Vec::new()).await
         });

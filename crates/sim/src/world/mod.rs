@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use shoal_env::{Mark, Marks, Signal};
+use shoal_format::release::Release;
 use strum::IntoEnumIterator;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -103,6 +104,8 @@ pub struct World {
     physics: Physics,
     state: Mutex<State>,
     network: Mutex<Network>,
+    /// What a process that starts on each machine says that it runs, if not this release.
+    pub installed: Mutex<BTreeMap<Machine, Release>>,
 }
 
 struct State {
@@ -157,6 +160,7 @@ impl World {
             physics,
             state,
             network: Mutex::default(),
+            installed: Mutex::default(),
         });
         let mut steps = 0;
         log::enter(seed);

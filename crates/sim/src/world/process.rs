@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use shoal_env::{Env, Host, Instant, Lane, Listener, Mark, Marks, Milestone, Side, Stream};
 use shoal_format::Timestamp;
+use shoal_format::release::Release;
 
 use super::{Machine, Task, World, nanos, net};
 
@@ -34,6 +35,7 @@ pub struct Process {
     pub machine: Machine,
     pub(super) world: Arc<World>,
     me: Weak<Process>,
+    release: Release,
     marks: Arc<Marks>,
     witness: Box<dyn Fn(Milestone) + Send + Sync>,
     /// Its clock's reading at the start of the world, and its thousandths for each true second.
@@ -69,6 +71,7 @@ impl World {
             machine,
             world: self.clone(),
             me: me.clone(),
+            release: self.installed.lock().get(&machine).cloned().unwrap_or_else(Release::ours),
             marks: Arc::default(),
             witness: Box::new(witness),
             epoch: self.draw(|random| random.random_range(1..1 << 50)),
@@ -182,6 +185,10 @@ impl Wake for Process {
 impl Host for Process {
     fn now(&self) -> Instant {
         Instant::from_nanos(self.epoch + self.world.now() * self.rate / 1000)
+    }
+
+    fn release(&self) -> Release {
+        self.release.clone()
     }
 
     fn can_be_crowded(&self) -> bool {

@@ -41,6 +41,7 @@ mod spread;
 mod stores;
 mod streams;
 mod takeovers;
+mod upgrades;
 mod walks;
 mod witnesses;
 
