@@ -112,5 +112,7 @@ def new_seeds(seed: int, shoal: Path) -> list[Job]:
         job.command = [str(promises / "run"), f"--profile={profile}", f"--seed={seed}", "--secs=60"]
         job.command.append(f"--keep={job.kept_logs}/record")
         job.environment["SHOAL"] = str(shoal)
+        if profile == "rolling":
+            job.needs = {"next release"}
         jobs.append(job)
     return jobs

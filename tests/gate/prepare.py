@@ -21,6 +21,7 @@ STEPS = {
     " MATURIN_PEP517_ARGS='--profile dev' target/python/bin/pip install --quiet './python[test]'",
     "linters": "python3 -m venv target/linters && target/linters/bin/pip install --quiet -r tests/gate/linters.txt",
     "true release": "cargo build --locked --release",
+    "next release": "tests/build-release next",
 }
 TIME_LIMIT = 1800 + 14400 // len(os.sched_getaffinity(0))
 
