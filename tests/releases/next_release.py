@@ -37,7 +37,7 @@ def edit(root: Path) -> None:
     # A request to a store, which may be sent again to one of the other release.
     change("crates/format/src/reservation.rs", r"TakeLead \{", rf"\g<0> novelty: crate::release::Since<{last + 1}, u64>,")
     change("crates/disk/src/nbd/mod.rs", r"Control::TakeLead \{", r"\g<0> novelty: shoal_format::release::Since(u64::MAX),")
-    change("crates/store/src/gate.rs", r"Control::TakeLead \{(?! \.\.)", r"\g<0> novelty: _,")
+    change("crates/store/src/gate.rs", r"Control::TakeLead \{(?=[^.}]*\})", r"\g<0> novelty: _,")
 
     features = "crates/format/src/features.rs"
     change(features, r"const KNOWN: &\[&str\] =\s*&\[", r'\g<0>"novelty", ')

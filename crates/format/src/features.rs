@@ -54,12 +54,12 @@ impl Features {
     }
 
     /// The records of `shoal upgrade`. The first shuts older releases out, so a crash may come after any.
-    pub fn upgrade(&self) -> Vec<Record> {
+    pub fn upgrade(&self, to: Release) -> Vec<Record> {
         // These two state facts, and a leader turns each on once it is true.
         let is_due = |name: &String| !self.has(name) && ![RESERVE, SHORT_ITEMS].contains(&&**name);
         let features =
             Self::of_new_volume().0.into_keys().filter(is_due).map(|name| Record::FeatureOn { name });
-        let release = (self.release().protocol < PROTOCOL_VERSION).then(|| Record::Upgraded(Release::ours()));
+        let release = (self.release().protocol < to.protocol).then_some(Record::Upgraded(to));
         release.into_iter().chain(features).collect()
     }
 

@@ -114,7 +114,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
         upgraded_to: published.state.features.release(),
-        can_upgrade: !published.state.features.upgrade().is_empty(),
+        can_upgrade: !published.state.features.upgrade(reporter.env.release()).is_empty(),
         processes,
         traffic,
         disks: reporter.probes.report(),

@@ -139,7 +139,7 @@ impl Peers {
             }
             table.least = ours;
         }
-        let records = self.published.read().state.features.upgrade();
+        let records = self.published.read().state.features.upgrade(env.release());
         for record in records {
             journal.append(record).await.map_err(|why| Objection { why: why.0, may_pass: false })?;
         }

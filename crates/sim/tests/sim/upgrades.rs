@@ -110,6 +110,8 @@ fn a_node_that_the_new_leader_has_not_heard_from_holds_the_upgrade_back_until_it
         let (node, other) = (cluster.join(0).await.unwrap(), cluster.join(1).await.unwrap());
         node.process.strike(Blow::Pause(LONG));
         restart(cluster, cluster.leader().await.machine);
+        assert!(upgrade(cluster).await.unwrap_err().contains("can't tell which release runs on node node-0"));
+        cluster.until("it is fenced", |status| !status.recovering).await;
         upgrade(cluster).await.unwrap();
         let status = other.node.status().await.unwrap();
         assert!(status.processes.iter().all(|process| process.release == Some(new())));
