@@ -24,7 +24,6 @@ def edit(root: Path) -> None:
 
     for module, message, maker in [
         ("wire", "Hello", "disk/src/volume.rs"),
-        ("wire", "Welcome", "server/src/sessions/greeting.rs"),
         ("wire", "News", "server/src/backlog.rs"),
         ("status", "Status", "server/src/status.rs"),
         ("reservation", "Welcome", "store/src/handshake.rs"),

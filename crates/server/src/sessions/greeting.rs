@@ -73,10 +73,10 @@ pub async fn greet(
         Some(Peer::Node(who, ..) | Peer::Warden(who) | Peer::Searcher(who)) => {
             entry.identify(Who::Node(*who))
         }
-        Some(Peer::Follower(at) | Peer::LockServer(at) | Peer::Helper { name: at, .. }) => {
-            entry.identify(Who::Standby(at.clone()))
-        }
-        _ => {}
+        Some(Peer::Follower(at) | Peer::Helper { name: at, .. }) => entry.identify(Who::Standby(at.clone())),
+        // Nothing is sent until it is needed, so it could outlast its standby for ever. That has other connections.
+        Some(Peer::LockServer(_)) => entry.withdraw(),
+        None => {}
     }
     Ok(peer.map(|peer| (peer, entry)))
 }

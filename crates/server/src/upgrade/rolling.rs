@@ -54,11 +54,15 @@ impl Entry {
     pub fn identify(&self, who: Who) {
         self.0.table.lock().connections.entry(self.1).and_modify(|entry| entry.1 = Some(who));
     }
+
+    pub fn withdraw(&self) {
+        self.0.table.lock().connections.remove(&self.1);
+    }
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.0.table.lock().connections.remove(&self.1);
+        self.withdraw();
     }
 }
 

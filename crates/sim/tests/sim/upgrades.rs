@@ -71,6 +71,7 @@ fn processes_restart_in_any_order_and_the_last_old_one_holds_the_upgrade_back() 
         assert_eq!(cluster.until("it answers", |_| true).await.upgraded_to, old());
 
         reinstall(cluster, &mut nodes, order[5], new()).await;
+        cluster.until("all are new", |it| it.processes.iter().all(|it| it.release == Some(new()))).await;
         upgrade(cluster).await.unwrap();
         restart(cluster, cluster.leader().await.machine);
         let status = cluster.until("all are back", |it| it.processes.len() == 6 && !it.recovering).await;
