@@ -35,6 +35,8 @@ pub struct Status {
     pub damage: Vec<DamageStatus>,
     /// By tier. Tier 0 is the chunks.
     pub tiers: Vec<Tier>,
+    /// Tells volumes apart. Any user may see it, so it is a one-way hash of the id, which keys the checksums.
+    pub volume: String,
     pub inodes: u64,
     pub tags: u64,
     pub total_bytes: u64,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
 use shoal_format::release::{PROTOCOLS, speaking};
@@ -231,6 +231,10 @@ impl Conversation {
                 let by = tagger(node, asker, top, device).await?;
                 let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
+            }
+            Ask::Changes(query) => {
+                let changes = node.changes(query, split_top(top)?.1, caller.await?).map_ok(Told::Changes);
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, self.protocol, changes));
             }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);

@@ -114,6 +114,16 @@ scenarios! {
         a_full_volume_loses_no_store_to_a_page_that_a_snapshot_has: "--nodes 2 --servers 1 --size 64MiB",
         a_schedule_and_many_long_names_are_listed_and_outlast_a_restart: "--nodes 2 --servers 1 --set snapshot_schedule=1s:2",
     }
+    feed {
+        the_lines_lead_from_any_snapshot_to_any_other_for_any_user_and_directory: "--nodes 2 --servers 1",
+        each_change_is_one_line_up_to_the_present_and_bad_input_is_refused: "--nodes 2 --servers 1 --size 256MiB --set commit_interval=1h",
+        a_follower_has_no_gap_or_repeat_across_failovers_and_a_pause: "--nodes 2",
+    }
+    backups {
+        a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
+        only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
+        a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",
@@ -190,6 +200,9 @@ scenarios! {
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
         only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
         a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
+        late_bytes_undo_no_call_of_another_nodes_that_puts_the_old_ones_back: "--nodes 2 --servers 1 --set lease=5s",
+        a_write_that_could_not_wait_for_late_bytes_stays_and_their_sync_fails: "--nodes 2 --servers 1 --set lease=2s",
+        writers_of_a_file_that_nobody_maps_ask_nobody: "--nodes 2 --servers 1",
         asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
         one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
         two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",

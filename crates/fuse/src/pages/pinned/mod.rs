@@ -10,12 +10,13 @@
 //!   of our own, or near a time without a lease (`lapses`).
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
-//!   Those of a read from this mount are merged before anybody can look (`own_reads`).
+//!   Those of a read from this mount are merged before anybody can look (`own_reads`), and all before another node overwrites them (`overwrites`).
 //! - No watch ends unless its pages are seen to be freed (`frees`), or else the next sync fails.
 
 mod frees;
 mod lapses;
 mod line;
+mod overwrites;
 mod own_reads;
 mod references;
 mod stores;
@@ -94,12 +95,14 @@ pub struct Pins {
     frees: Frees,
     lapses: Lapses,
     own_reads: OwnReads,
+    /// Several merges can find the same bytes, whose loss must fail only one sync.
+    discarding: Mutex<()>,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
         let (threads, spare_testers) = (Semaphore::new(MOST_THREADS), Semaphore::new(MOST_TESTERS));
-        let (files, news, testing, frees, lapses, own_reads) = Default::default();
+        let (files, news, testing, frees, lapses, own_reads, discarding) = Default::default();
         let pins = Arc::new(Self {
             node,
             threads,
@@ -111,6 +114,7 @@ impl Pins {
             frees,
             lapses,
             own_reads,
+            discarding,
         });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {
@@ -281,8 +285,10 @@ impl Pins {
     async fn tend(self: Arc<Self>, ino: Ino) {
         let env = self.node.env().clone();
         loop {
+            let _ = self.node.go_on_watching(ino).await;
             let began = self.now();
             self.settle(ino, 0..u64::MAX).await;
+            self.with(ino, |it| it.settled = began);
             let spent = self.now() - began;
             self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {
