@@ -20,7 +20,7 @@ A search's `ioctl` names its protocol and is refused at once if that is unknown,
 ## Who is there
 
 The leader knows each process by its live connections, and stores nothing about them. An open member with no connection counts as possibly old. Entering a connection and deciding to upgrade share a mutex.
-Standbys are in no record, so a new leader waits two of its timeouts before it decides. One that is down isn't counted, and ends when it meets the upgraded leader.
+Standbys are in no record, so a new leader waits a lease and two of its timeouts before it decides. At first it waited only the timeouts, and the simulation upgraded past an old standby that was still connected to a leader without power. One that is down isn't counted, and ends when it meets the upgraded leader.
 
 A wrong guess: that any connection shows a living process. A standby's offer to grant locks is silent until it is needed, so one from a machine that lost power could have blocked the upgrade for the leader's whole term. It is no longer counted.
 

@@ -118,8 +118,14 @@ impl Peers {
     /// Returns once the upgrade is durable. `wanted` is the release of whoever asks.
     pub async fn upgrade(&self, journal: &Journal, wanted: Release) -> Result<(), Objection> {
         let Self { env, settings, volume, .. } = self;
-        // Standbys are in no record, and need a moment to find a new leader.
-        env.sleep_until(self.began + 2 * settings.leader_timeout).await;
+        let due = || self.published.read().state.features.upgrade(env.release());
+        // Standbys are in no record. One whose leader has lost power takes a lease to look for the next.
+        if !due().is_empty() {
+            env.sleep_until(
+                self.began + settings.lease + 2 * settings.leader_timeout.max(settings.heartbeat),
+            )
+            .await;
+        }
         // A store's release is that of its latest handshake, and it may have been restarted since.
         let answers = join_all(volume.disks().map(|disk| env.timeout(settings.lease, disk.lead()))).await;
         if let Some((disk, _)) = volume.disks().zip(answers).find(|(_, answer)| !matches!(answer, Ok(Ok(_))))
@@ -143,8 +149,7 @@ impl Peers {
             }
             table.least = ours;
         }
-        let records = self.published.read().state.features.upgrade(env.release());
-        for record in records {
+        for record in due() {
             journal.append(record).await.map_err(|why| Objection { why: why.0, may_pass: false })?;
         }
         info!(event = "upgraded", "the volume is upgraded to {}", env.release());
