@@ -31,6 +31,7 @@ pub mod pieces;
 pub mod postings;
 pub mod quota;
 pub mod record;
+pub mod release;
 pub mod reservation;
 pub mod settings;
 pub mod shard;

@@ -17,6 +17,7 @@ use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::probes::Probes;
+use crate::upgrade::rolling::Peers;
 use crate::view::{self, Published};
 use crate::workers::Workers;
 
@@ -36,6 +37,7 @@ pub struct Reporter {
     pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
+    pub peers: Arc<Peers>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -54,6 +56,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
+    let processes = reporter.peers.processes();
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -112,6 +115,9 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
+        upgraded_to: published.state.features.release(),
+        can_upgrade: !published.state.features.upgrade(reporter.env.release()).is_empty(),
+        processes,
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers
