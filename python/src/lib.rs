@@ -3,8 +3,10 @@
 //! Nothing here waits with the GIL held, and none of our threads ever takes it. So Python's other
 //! threads run while we wait, and an interpreter that is busy or exiting holds up nothing in the cluster.
 
+mod backup;
 mod batches;
 mod callback;
+mod changes;
 mod conveyor;
 mod errors;
 mod fork;
@@ -14,6 +16,7 @@ mod library;
 mod search;
 mod snapshots;
 mod text;
+mod totals;
 mod wait;
 
 /// For this module alone. The C library's took a fifth of an ingest's time.
@@ -24,6 +27,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        backup::backup,
+        changes::Changes,
         conveyor::Conveyor,
         errors::QueryError,
         import::import_tags,
@@ -31,6 +36,7 @@ mod _native {
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
+        totals::du,
     };
 
     #[pymodule_export]

@@ -4,11 +4,14 @@
 //! running again, and otherwise 1; but `check` keeps 1 for damage.
 
 mod background;
+mod backup;
 mod change;
+mod changes;
 mod check;
 mod claim;
 mod compact;
 mod daemon;
+mod du;
 mod fstab;
 mod give_up;
 mod local;
@@ -31,6 +34,7 @@ mod table;
 mod tag;
 mod tags;
 mod top;
+mod upgrade;
 
 use std::io;
 use std::process::ExitCode;
@@ -62,10 +66,9 @@ struct Cli {
 
 /// The release, and the numbers by which two builds can work together or not.
 fn version() -> &'static str {
-    use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION};
-    let (release, store) = (env!("CARGO_PKG_VERSION"), shoal_format::nbd::option::HELLO & 0xffff);
-    let ring = shoal_ring::VERSION;
-    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, store protocol {store}, ring {ring})").leak()
+    use shoal_format::limits::{FORMAT_VERSION, OLDEST_PROTOCOL, PROTOCOL_VERSION};
+    let (release, ring) = (env!("CARGO_PKG_VERSION"), shoal_ring::VERSION);
+    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, oldest protocol {OLDEST_PROTOCOL}, ring {ring})").leak()
 }
 
 #[derive(Subcommand)]
@@ -91,9 +94,15 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
+    /// Count the files, directories and bytes beneath a directory
+    Du(du::Du),
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Print what has been created, modified, moved or deleted since a snapshot
+    Changes(changes::Changes),
+    /// Make an ordinary directory equal to a fresh snapshot, copying only what has changed
+    Backup(backup::Backup),
     /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
     /// Watch all that live, with rates
@@ -108,6 +117,8 @@ enum Command {
     Claim(claim::Claim),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
+    /// Turn on what this release adds, once every process runs it
+    Upgrade(upgrade::Upgrade),
     /// Fence a node that is stuck or lost, and hand on its locks
     Evict(change::Evict),
     /// List the files that damaged blocks hold up, and let them go for good
@@ -155,7 +166,10 @@ impl Command {
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Du(du) => du.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
+            Command::Changes(changes) => changes.run(),
+            Command::Backup(backup) => backup.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),
@@ -163,6 +177,7 @@ impl Command {
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),
+            Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),
             Command::Store(store) => store.run(),

@@ -1,6 +1,6 @@
 //! One server's time as the leader: it starts the parts, joins them to one another, and stops them. No part uses it.
 //!
-//! Mutexes nest only in this order: the roster, the locks or the lock servers, the view, and then the allocator or the backlog.
+//! Mutexes nest only in this order: the roster, the peers, the locks or the lock servers, the view, and then the allocator or the backlog.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,7 +35,9 @@ use crate::snapshots::Snapshotter;
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
+use crate::totals::Accountant;
 use crate::upgrade::Upgrader;
+use crate::upgrade::rolling::Peers;
 use crate::view::Publisher;
 use crate::watchdog;
 use crate::workers::hiring::Hiring;
@@ -228,6 +230,7 @@ impl Leader {
             probes: Probes::new(env, volume.clone(), settings.heartbeat),
             damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
             workers: workers.clone(),
+            peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
         let spreader = Arc::new(Spreader {
@@ -248,6 +251,18 @@ impl Leader {
             journal: journal.clone(),
             allocator: allocator.clone(),
             members: members.clone(),
+            holds: Default::default(),
+        });
+        let accountant = Arc::new(Accountant {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            members: members.clone(),
+            rounds: Default::default(),
         });
         let writer = journal::Writer {
             env: env.clone(),
@@ -277,6 +292,7 @@ impl Leader {
             reporter,
             searches,
             snapshotter,
+            accountant,
             spreader,
             turn_to_declare: Default::default(),
         });
@@ -356,6 +372,8 @@ impl Leader {
             ),
             env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
+            env.start(Lane::Prompt, parts.snapshotter.clone().keep_temporary()),
+            env.start(Lane::Bulk, parts.accountant.clone().keep_exact()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
