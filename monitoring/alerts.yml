@@ -108,5 +108,5 @@ groups:
         expr: sum by (job) (shoal_damaged_blocks{state="waiting"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} blocks don't read right. Their files give errors until they do."
+          summary: "{{ $value }} blocks don't read right. Their files give errors until they do. `shoal status` and `shoal check` name them."
           runbook: docs/runbook.md#a-block-doesnt-read-right

@@ -16,6 +16,6 @@ from ._native import QueryError, Search, __version__
 from ._node import Node
 from ._table import Table
 from ._values import Tags, Value
-from ._volume import Snapshot, Volume
+from ._volume import CheckReport, Snapshot, Volume
 
-__all__ = ["Backup", "Change", "Changes", "Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]
+__all__ = ["Backup", "Change", "Changes", "CheckReport", "Contents", "Mount", "Node", "QueryError", "Search", "Snapshot", "Table", "Tags", "Value", "Volume", "__version__"]

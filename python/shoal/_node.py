@@ -14,7 +14,7 @@ from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING
 
 from ._contents import load
-from ._native import Index, Library, import_tags
+from ._native import Index, Library, import_tags, order
 from ._values import Tags
 from ._volume import AnyPath, Files, Volume, skipping_existing
 
@@ -73,6 +73,14 @@ class Node(Volume[PurePosixPath]):
         # We are kept, since only a member hears of the snapshot's deletion.
         view._library, view._member = self._library.open_snapshot(name), self
         return view
+
+    def scrub(self) -> None:
+        """Has the leader start to verify the whole volume in the background, as `shoal scrub` does."""
+        order(self._index(), "scrub")
+
+    def upgrade(self) -> None:
+        """Turns on what this release adds, as `shoal upgrade` does. It raises while an older process is there."""
+        order(self._index(), "upgrade")
 
     def sync(self) -> None:
         self._library.sync()

@@ -30,6 +30,17 @@ def skipping_existing(skips: bool) -> AbstractContextManager[None]:
     return suppress(FileExistsError) if skips else nullcontext()
 
 
+class CheckReport(NamedTuple):
+    """What `check` has found. The volume is clean if there are no problems."""
+
+    files: int
+    directories: int
+    tags: int
+    problems: list[str]
+    #: Of the files that those affect, from the volume's root.
+    paths: list[str]
+
+
 class Snapshot(NamedTuple):
     """One of a volume's snapshots."""
 
@@ -149,6 +160,13 @@ class Volume(ABC, Generic[P]):
     @abstractmethod
     def remove(self, path: AnyPath) -> None:
         """Deletes a file."""
+
+    def check(self, *, data: bool = False, rate: int | None = None) -> CheckReport:
+        """Checks the whole volume while it is in use, and with `data` the files' contents too.
+
+        `rate` is the most bytes to read a second. Through a mount, only root may.
+        """
+        return CheckReport(*_native.check(self._index(), data, rate))
 
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""

@@ -13,6 +13,7 @@ mod fork;
 mod import;
 mod joined;
 mod library;
+mod operator;
 mod search;
 mod snapshots;
 mod text;
@@ -32,6 +33,7 @@ mod _native {
         errors::QueryError,
         import::import_tags,
         library::Library,
+        operator::{check, order},
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},

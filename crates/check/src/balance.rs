@@ -13,7 +13,7 @@ use shoal_format::item::Entry;
 use shoal_format::{DiskAddr, Extent, Ino, Ledgers, Tag, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::report::{Problems, found};
+use crate::report::{Affected, Problems, found};
 use crate::space::{Edges, Watch};
 
 /// With 10 billion tags, the facts of one bucket then take some 15 MB to hold.
@@ -66,6 +66,7 @@ impl Fact<'_> {
     fn explain(self, net: i64, problems: &mut Problems, edges: &mut Edges) {
         match self {
             Fact::Name { dir, entry: Entry { ino, file_type }, name } => {
+                problems.affect(Affected { ino, name: Some((dir, name.into())) });
                 let name = name.escape_ascii();
                 if net > 0 {
                     found!(

@@ -38,7 +38,7 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn push(&mut self, sector: Sector) {
-        self.waiting.push(sector);
+        self.waiting.extend(self.subject.limits.reads_data.then_some(sector));
         if self.waiting.len() == BATCH {
             self.start();
         }
@@ -71,6 +71,7 @@ impl<'a> Verifier<'a> {
 async fn verify(volume: Volume, sectors: Vec<Sector>, mut problems: Problems) -> Result<Problems> {
     let stored = reads::stored(&volume, &Vec::from_iter(sectors.iter().map(|sector| sector.ptr))).await?;
     for (Sector { ino, offset, ptr, filled, is_discarded }, bytes) in sectors.into_iter().zip(stored) {
+        let known = problems.count();
         match bytes {
             Err(_) => found!(problems, Structure, "data of inode {ino} lies outside the volume"),
             Ok(bytes) if volume.id().verifies(ptr, &bytes) => {
@@ -84,6 +85,7 @@ async fn verify(volume: Volume, sectors: Vec<Sector>, mut problems: Problems) ->
                 "the sector at {ptr:?}, byte {offset} of inode {ino}, doesn't match its checksum"
             ),
         }
+        problems.affect_if_more_than(known, ino);
     }
     Ok(problems)
 }

@@ -37,20 +37,24 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
             encoded.clear();
             key.encode_onto(&mut encoded);
             tally.totals.items += Ledger::of_item(&encoded, &value);
+            let known = tally.problems.count();
             if let Err(why) = file.take(&key, &value, &mut data, tally) {
                 found!(tally.problems, Structure, "the item {key:?} is wrong: {why}");
             }
+            tally.problems.affect_if_more_than(known, ino);
             if key.kind == Kind::Span {
                 data.keep_up(&mut tally.problems).await?;
             }
             next = items.next(Some(tally)).await?;
         }
 
+        let known = tally.problems.count();
         let Some(inode) = file.finish(subject.state.accounts.next_ino, tally) else { continue };
         rootless &= ino != Ino::ROOT;
         if tally.is_first_pass() && inode.is_dir() && inode.nlink > 0 {
             ancestry.check(subject, ino, inode.parent, &mut tally.problems).await?;
         }
+        tally.problems.affect_if_more_than(known, ino);
         if tally.is_first_pass() && (inode.nlink == 0 || inode.trimming) {
             unkept.add(subject, ino, &mut tally.problems).await?;
         }

@@ -1,9 +1,9 @@
-//! The offline checker: every sector has exactly one owner, no synced item or tag is lost, and
+//! The checker: every sector has exactly one owner, no synced item or tag is lost, and
 //! names, inodes, data and the index agree with one another.
 //!
 //! It reads the state as a new leader would, so it works on a volume left by a crash, and it writes
 //! nothing. Beyond that it shares only decoders with the rest of Shoal: it walks trees and lays runs
-//! over them by itself, so that a bug there can't hide from it.
+//! over them by itself, so that a bug there can't hide from it. A volume that is in use is checked by a snapshot.
 //!
 //! Memory doesn't grow with the volume. What concerns one inode is checked as its items go by.
 //! What relates distant things is only added up (`balance`), and the volume is read again to name
@@ -18,6 +18,7 @@ mod index;
 mod items;
 mod orphans;
 mod pass;
+mod paths;
 mod reads;
 mod report;
 mod snapshots;
@@ -28,9 +29,10 @@ mod walk;
 
 use std::sync::Arc;
 
-use shoal_disk::recover::recover;
+use shoal_disk::recover::{read_image, recover};
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::Env;
+use shoal_format::snapshot::Snapshot;
 use shoal_format::superblock::Unreadable;
 
 use crate::balance::Balance;
@@ -41,7 +43,7 @@ pub use in_use::in_use;
 pub use pass::Progress;
 pub use report::{Damage, Problem, Report};
 
-/// What bounds the checker's memory and time. Only the last can change whether a volume is found clean.
+/// What bounds the checker's memory and time. Only the last two can change whether a volume is found clean.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Jobs that run side by side. Each takes a window, 4 MiB of sums and up to 16 MiB of reads.
@@ -54,6 +56,10 @@ pub struct Limits {
     pub naming_bytes: u64,
     /// The most problems listed of each kind, so that a flood of one kind hides no other.
     pub listed: usize,
+    /// The most that is read in a second.
+    pub bytes_per_s: Option<u64>,
+    /// Files' data is read and verified. Otherwise only its space is checked.
+    pub reads_data: bool,
     /// Each snapshot is checked as the volume is, which takes as long again. Otherwise only its image and its space are.
     pub reads_snapshots: bool,
 }
@@ -66,6 +72,8 @@ impl Default for Limits {
             cache_bytes: 512 << 20,
             naming_bytes: 256 << 20,
             listed: 50,
+            bytes_per_s: None,
+            reads_data: true,
             reads_snapshots: false,
         }
     }
@@ -84,8 +92,7 @@ pub async fn check_with(
     progress: &Progress,
 ) -> Result<Report> {
     let opened = async {
-        let volume =
-            Volume::open(&reads::dealt_out(env, devices), Access::Observer, limits.cache_bytes).await?;
+        let volume = open(env, devices, limits).await?;
         Ok(match recover(&volume).await {
             Err(error @ (Error::Volume(_) | Error::Malformed(_))) => Err(error),
             recovered => {
@@ -113,11 +120,8 @@ pub async fn check_with(
     }
     let mut problems = Problems::new(limits.listed);
     state::check(&volume, &recovered, &mut problems);
-    let (volume, snapshots) = (volume.metered(&progress.1), recovered.state.snapshots());
-    let subject = |state| {
-        let (env, volume, limits, progress) = (env.clone(), volume.clone(), limits.clone(), progress.clone());
-        Arc::new(Subject { env, volume, state, limits, progress })
-    };
+    let snapshots = recovered.state.snapshots();
+    let subject = |state| Subject::new(env, &volume, state, limits, progress);
     let mut unlisted = 0;
     for snapshot in Vec::from_iter(snapshots.live()) {
         let image = snapshots::image(&volume, snapshot, &mut problems).await?;
@@ -131,6 +135,26 @@ pub async fn check_with(
     }
     let report = check_state(subject(recovered.state), problems).await?;
     Ok(Report { unlisted: report.unlisted + unlisted, ..report })
+}
+
+pub async fn open(env: &Env, devices: &[Arc<dyn Device>], limits: &Limits) -> Result<Volume> {
+    Volume::open(&reads::dealt_out(env, devices), Access::Observer, limits.cache_bytes).await
+}
+
+/// Checks the volume as it was when `snapshot` was made, whatever is done to it meanwhile. If the snapshot is deleted
+/// before this returns, damage in the report means nothing.
+pub async fn check_snapshot(
+    env: &Env,
+    volume: Volume,
+    snapshot: &Snapshot,
+    limits: &Limits,
+    progress: &Progress,
+) -> Result<Report> {
+    let (state, _) = read_image(&volume, snapshot).await?;
+    volume.reach(state.accounts.extent.iter().last().map_or(0, |last| last.start.disk())).await?;
+    let mut problems = Problems::new(limits.listed);
+    state::check_books(&volume, &state, &mut problems);
+    check_state(Subject::new(env, &volume, state, limits, progress), problems).await
 }
 
 /// The volume's own state, or a snapshot's image.
@@ -151,6 +175,7 @@ async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Re
 
     let run_bytes: u64 = catalog.all_runs().map(|(_, run)| run.space.bytes()).sum();
     let segments = catalog.files.iter().flat_map(|file| file.segments());
+    let paths = paths::of(&subject, problems.take_affected()).await?;
     let (problems, unlisted) = problems.finish();
     Ok(Report {
         files: first.totals.files,
@@ -163,5 +188,6 @@ async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Re
         snapshot_bytes: snapshots.held_bytes(),
         problems,
         unlisted,
+        paths,
     })
 }

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use futures::future::try_join_all;
-use shoal_disk::{Meter, Result, Volume};
-use shoal_env::{Env, Lane};
+use futures::future::{Either, select, try_join_all};
+use shoal_disk::{Error, Meter, Result, Volume};
+use shoal_env::{Env, Lane, Signal};
 use shoal_format::record::Run;
 use shoal_format::snapshot::Snapshot;
 use shoal_format::state::State;
@@ -29,7 +29,7 @@ const ITEM_JOBS: (u64, u64) = (4, 4096);
 
 /// How far a check is, for a progress bar. Clones share their counts.
 #[derive(Clone, Default)]
-pub struct Progress(Arc<(AtomicU64, AtomicU64)>, pub(crate) Arc<Meter>);
+pub struct Progress(Arc<(AtomicU64, AtomicU64)>, pub(crate) Arc<Meter>, Arc<(AtomicBool, Signal)>);
 
 impl Progress {
     /// About how many items and index entries have been read.
@@ -40,6 +40,12 @@ impl Progress {
     /// What [`Progress::done`] will reach. It grows if damage calls for another pass.
     pub fn total(&self) -> u64 {
         self.0.1.load(Relaxed)
+    }
+
+    /// The check then ends with an error.
+    pub fn cancel(&self) {
+        self.2.0.store(true, Relaxed);
+        self.2.1.raise();
     }
 
     /// Of the reads so far.
@@ -69,6 +75,14 @@ enum Job {
 }
 
 impl Subject {
+    pub fn new(env: &Env, volume: &Volume, state: State, limits: &Limits, progress: &Progress) -> Arc<Self> {
+        let volume = limits
+            .bytes_per_s
+            .map_or(volume.clone(), |rate| volume.throttled(env, rate))
+            .metered(&progress.1);
+        Arc::new(Self { env: env.clone(), volume, state, limits: limits.clone(), progress: progress.clone() })
+    }
+
     pub async fn pass(self: &Arc<Self>, balance: Balance) -> Result<Tally> {
         let jobs = Arc::new((self.jobs(), AtomicUsize::new(0)));
         self.progress.0.1.fetch_add(jobs.0.iter().map(|(_, size)| u64::from(*size)).sum(), Relaxed);
@@ -83,8 +97,12 @@ impl Subject {
                 Result::<_>::Ok(tally)
             })
         });
-        let tallies = try_join_all(workers).await?;
-        tallies.into_iter().for_each(|tally| sum.absorb(tally));
+        let (is_cancelled, signal) = &*self.progress.2;
+        let cancelled = std::pin::pin!(signal.when(|| is_cancelled.load(Relaxed)));
+        let Either::Left((tallies, _)) = select(try_join_all(workers), cancelled).await else {
+            return Err(Error::Volume("the check was cancelled".into()));
+        };
+        tallies?.into_iter().for_each(|tally| sum.absorb(tally));
         Ok(sum)
     }
 

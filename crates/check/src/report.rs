@@ -1,9 +1,12 @@
 //! What the checker says of a volume.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use shoal_format::Ino;
+
+const MOST_AFFECTED: usize = 1 << 16;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -28,6 +31,9 @@ pub struct Report {
     pub problems: Vec<Problem>,
     /// Problems that were found, but left out because many of their kind are listed.
     pub unlisted: u64,
+    /// Of the files that the problems affect, or of some 65,000 of them, from the volume's root.
+    #[serde(default)]
+    pub paths: Vec<String>,
 }
 
 impl Report {
@@ -83,18 +89,32 @@ pub enum Damage {
     Tag,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Affected {
+    pub ino: Ino,
+    /// A directory and a name there, if only that one of its names is.
+    pub name: Option<(Ino, Vec<u8>)>,
+}
+
+impl From<Ino> for Affected {
+    fn from(ino: Ino) -> Self {
+        Self { ino, name: None }
+    }
+}
+
 /// Problems as they are found. Only so many of each kind are kept.
 #[derive(Debug, Clone)]
 pub struct Problems {
     most: usize,
     listed: BTreeMap<Damage, Vec<String>>,
     unlisted: u64,
+    affected: BTreeSet<Affected>,
 }
 
 impl Problems {
     /// At least one of each kind is kept, or a damaged volume would pass for clean.
     pub fn new(most: usize) -> Self {
-        Self { most: most.max(1), listed: BTreeMap::new(), unlisted: 0 }
+        Self { most: most.max(1), listed: BTreeMap::new(), unlisted: 0, affected: BTreeSet::new() }
     }
 
     pub fn add(&mut self, kind: Damage, what: impl fmt::Display) {
@@ -108,7 +128,25 @@ impl Problems {
         self.unlisted + self.listed.values().map(|listed| listed.len() as u64).sum::<u64>()
     }
 
-    pub fn absorb(&mut self, other: Problems) {
+    pub fn affect(&mut self, file: impl Into<Affected>) {
+        if self.affected.len() < MOST_AFFECTED {
+            self.affected.insert(file.into());
+        }
+    }
+
+    /// If there are more problems than the `known` count.
+    pub fn affect_if_more_than(&mut self, known: u64, ino: Ino) {
+        if self.count() > known {
+            self.affect(ino);
+        }
+    }
+
+    pub fn take_affected(&mut self) -> BTreeSet<Affected> {
+        std::mem::take(&mut self.affected)
+    }
+
+    pub fn absorb(&mut self, mut other: Problems) {
+        other.take_affected().into_iter().for_each(|file| self.affect(file));
         let (problems, unlisted) = other.finish();
         problems.into_iter().for_each(|problem| self.add(problem.kind, problem.what));
         self.unlisted += unlisted;

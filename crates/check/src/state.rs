@@ -11,11 +11,18 @@ use crate::space::Owner;
 use crate::tally::Totals;
 
 pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
-    let Recovered { superblock, state: State { accounts, catalog, disks, .. }, bad_copies, .. } = recovered;
+    let Recovered { superblock, state, bad_copies, .. } = recovered;
     for copy in bad_copies {
         found!(problems, BadCopy, "{copy} is damaged; its twin is good");
     }
+    for ptr in superblock.checkpoint {
+        let within = state.accounts.checkpoint_areas[superblock.area].contains(ptr.extent());
+        demand!(problems, within, Accounts, "the checkpoint block at {ptr:?} lies outside its area");
+    }
+    check_books(volume, state, problems);
+}
 
+pub fn check_books(volume: &Volume, State { accounts, catalog, disks, .. }: &State, problems: &mut Problems) {
     // A disk that was being added isn't booked yet.
     let booked = &accounts.extent;
     let in_service = volume.labels().filter(|label| label.is_founder() || booked.overlaps(label.usable()));
@@ -32,10 +39,6 @@ pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
         Accounts,
         "the space granted isn't the union of the grants"
     );
-    for ptr in superblock.checkpoint {
-        let within = accounts.checkpoint_areas[superblock.area].contains(ptr.extent());
-        demand!(problems, within, Accounts, "the checkpoint block at {ptr:?} lies outside its area");
-    }
     let (ours, theirs) = (accounts.last_commit, catalog.last_commit);
     demand!(problems, ours == theirs, Accounts, "the last commit is {ours}, but {theirs} in the catalog");
     check_catalog(catalog, problems);

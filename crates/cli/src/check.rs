@@ -1,9 +1,9 @@
-//! `shoal check`: the offline checker. Exits with 0 if clean, 1 on damage, and 2 if it couldn't check.
+//! `shoal check`: the checker. Exits with 0 if clean, 1 on damage, and 2 if it couldn't check.
 
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use shoal_check::{Limits, Report};
@@ -19,6 +19,15 @@ use crate::{Exit, print, print_json};
     after_help = "Exits with 0 if the volume is clean, 1 if it is damaged, and 2 if it can't be checked."
 )]
 pub struct Check {
+    /// Any directory of a mount. The whole volume is checked as it is now, while it stays in use
+    #[arg(conflicts_with_all = ["dir", "snapshots"], conflicts_with_all = Reach::FLAGS)]
+    mount: Option<PathBuf>,
+    /// Read and verify the files' data too, as is always done on a stopped volume
+    #[arg(long)]
+    data: bool,
+    /// Read at most this much a second, such as 200MiB
+    #[arg(long, value_name = "SIZE", value_parser = rate)]
+    rate: Option<u64>,
     /// A stopped cluster's directory, as given to `up`; the stores of added disks must be running, and --store names any that have moved. Or else name running stores that no server leads
     #[arg(long, conflicts_with_all = &Reach::FLAGS[1..])]
     dir: Option<PathBuf>,
@@ -38,25 +47,41 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let state_dir =
             self.state_dir.clone().or_else(|| default_state_dir(Role::Server)).unwrap_or_default();
-        let limits = Limits { reads_snapshots: self.snapshots, ..Limits::default() };
-        let report = Bar::checking(|progress| match &self.dir {
-            Some(dir) => shoal_cluster::check_with_added(dir, &self.reach.stores, &limits, progress),
-            None => self.reach.config().and_then(|config| config.check(&state_dir, &limits, progress)),
+        let reads_data = self.data || self.mount.is_none();
+        let limits = Limits {
+            bytes_per_s: self.rate,
+            reads_data,
+            reads_snapshots: self.snapshots,
+            ..Limits::default()
+        };
+        let report = Bar::checking(|progress| match (&self.mount, &self.dir) {
+            (Some(mount), _) => shoal_cluster::check_mount(mount, &limits, progress)
+                .with_context(|| format!("can't check {}", mount.display())),
+            (_, Some(dir)) => shoal_cluster::check_with_added(dir, &self.reach.stores, &limits, progress),
+            _ => self.reach.config().and_then(|config| config.check(&state_dir, &limits, progress)),
         });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
-        let printed = if self.json { print_json(&report) } else { print(&describe(&report)?) };
+        let printed = if self.json { print_json(&report) } else { print(&describe(&report, reads_data)?) };
         ensure!(report.is_clean(), "the volume is damaged");
         printed
     }
 }
 
-fn describe(report: &Report) -> Result<String> {
+fn rate(text: &str) -> Result<u64> {
+    let bytes = text.parse::<ByteSize>().ok().filter(|size| size.0 > 0);
+    Ok(bytes.context("give a size above 0, such as 200MiB")?.0)
+}
+
+fn describe(report: &Report, has_read_data: bool) -> Result<String> {
     let mut text = String::new();
     for problem in &report.problems {
         writeln!(text, "{problem}")?;
     }
     if report.unlisted > 0 {
         writeln!(text, "and {} more problems", report.unlisted)?;
+    }
+    for path in &report.paths {
+        writeln!(text, "affected: {path}")?;
     }
     writeln!(text, "{} files, {} directories, {} tags", report.files, report.directories, report.tags)?;
     let [data, metadata, index] =
@@ -66,6 +91,7 @@ fn describe(report: &Report) -> Result<String> {
         writeln!(text, "{} held by snapshots", ByteSize(report.snapshot_bytes))?;
     }
     if report.is_clean() {
+        text.push_str(if has_read_data { "" } else { "The files' data wasn't read; --data does that.\n" });
         text.push_str("The volume is clean.\n");
     }
     Ok(text)

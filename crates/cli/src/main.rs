@@ -24,6 +24,7 @@ mod paths;
 mod query;
 mod reach;
 mod run;
+mod scrub;
 mod search;
 mod server;
 mod snapshot;
@@ -106,8 +107,10 @@ enum Command {
     Top(top::Top),
     /// Merge the tag index into one file now, dropping what deleted tags still take
     Compact(compact::Compact),
-    /// Check a volume that is not in use, changing nothing
+    /// Check a volume, through a mount or while it is stopped
     Check(check::Check),
+    /// Have the leader verify all data and metadata now, in the background
+    Scrub(scrub::Scrub),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
     /// Say which disk is the volume, after a move, a restore or a copy
@@ -170,6 +173,7 @@ impl Command {
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),
             Command::Check(check) => check.run(),
+            Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),

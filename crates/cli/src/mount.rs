@@ -114,7 +114,12 @@ impl Mount {
         shoal_fuse::ensure_empty(&self.at).with_context(|| format!("can't mount on {at}"))?;
         let Self { ro, nosuid, nodev, noexec, only_fsync_saves, .. } = self;
         let restrictions = Restrictions { ro, nosuid, nodev, noexec };
-        let options = Options { restrictions, only_fsync_saves, volume: volume_name(&config.stores) };
+        let options = Options {
+            restrictions,
+            only_fsync_saves,
+            volume: volume_name(&config.stores),
+            access: config.access_text().unwrap_or_default(),
+        };
         let host = || nix::unistd::gethostname().unwrap_or_default();
         let name = self.name.unwrap_or_else(|| format!("{}:{at}", host().display()));
 

@@ -11,6 +11,7 @@ mod nbd;
 pub mod notes;
 mod rbd;
 pub mod recover;
+mod throttle;
 mod volume;
 pub mod witness;
 mod writer;

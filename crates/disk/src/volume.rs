@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
+use shoal_env::Env;
 use shoal_format::limits::SECTOR;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::wire::{Cost, Hello, Purpose};
@@ -18,13 +19,14 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block}
 use crate::added::{Named, copy_id};
 use crate::cache::{BlockCache, Caching, new_cache};
 use crate::label::{read_signpost, require_label};
+use crate::throttle::Throttle;
 use crate::{Access, Device, Disk, Error, Meter, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Volume(Arc<Inner>, Option<Arc<Meter>>);
+pub struct Volume(Arc<Inner>, Option<Arc<Meter>>, Option<Arc<Throttle>>);
 
 struct Inner {
     founders: Vec<Member>,
@@ -116,12 +118,18 @@ impl Volume {
         Self(
             Arc::new(Inner { founders: founders.into_iter().map(Member::new).collect(), origin, cache }),
             None,
+            None,
         )
     }
 
     /// The same connections and cache, with the reads that are made through this handle counted.
     pub fn metered(&self, meter: &Arc<Meter>) -> Self {
-        Self(self.0.clone(), Some(meter.clone()))
+        Self(self.0.clone(), Some(meter.clone()), self.2.clone())
+    }
+
+    /// Likewise, with those reads held to a rate.
+    pub fn throttled(&self, env: &Env, bytes_per_s: u64) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(Arc::new(Throttle::new(env, bytes_per_s))))
     }
 
     fn origin(&self) -> Result<&(Arc<Named>, Access)> {
@@ -228,6 +236,9 @@ impl Volume {
     /// The same, and the sectors that couldn't be read.
     pub(crate) async fn salvage(&self, addr: DiskAddr, len: usize) -> Result<(Bytes, ExtentSet)> {
         let disk = &self.holder(addr, len as u64).await?.disk;
+        if let Some(throttle) = &self.2 {
+            throttle.admit(len).await;
+        }
         let reading = disk.read(addr.offset(), len);
         let cost = Cost { reads: 1, bytes_read: len as u64, ..Cost::ROUND_TRIP };
         let read = match &self.1 {

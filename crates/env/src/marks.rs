@@ -213,6 +213,10 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    BytesScrubbed,
+    /// A page didn't match, and was looked for in a later catalog.
+    ScrubReadAgain,
+    ScrubEnded,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

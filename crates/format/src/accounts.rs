@@ -201,6 +201,7 @@ impl Accounts {
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
             | Record::Upgraded(_)
+            | Record::Scrubbed(_)
             | Record::DiskListed(_) => {}
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},
             Record::WardenListens { who, .. } => _ = self.open(*who)?,

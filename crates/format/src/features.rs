@@ -14,19 +14,22 @@ use serde::{Deserialize, Serialize};
 use crate::limits::PROTOCOL_VERSION;
 use crate::record::Record;
 use crate::release::Release;
+use crate::scrub::Scrub;
 use crate::{Malformed, codec};
 
 /// Its state is the [`Release`] that made the volume, or to which it was last upgraded. Older ones are refused.
 pub const RELEASE: &str = "release";
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
 pub const RESERVE: &str = "reserve";
+/// The leader records how far it has [scrubbed](crate::scrub).
+pub const SCRUB: &str = "scrub";
 /// No item needs more than a sector: see [`crate::pieces`] and [`Inode::is_long`](crate::inode::Inode::is_long).
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[RELEASE, RESERVE, SHORT_ITEMS, SNAPSHOTS];
+const KNOWN: &[&str] = &[RELEASE, SCRUB, RESERVE, SHORT_ITEMS, SNAPSHOTS];
 
 /// Those that are on, by name, each with its own part of the volume's state.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +53,7 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 
 impl Features {
     pub fn of_new_volume() -> Self {
-        Self([RESERVE, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
+        Self([RESERVE, SCRUB, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
     }
 
     /// The records of `shoal upgrade`. The first shuts older releases out, so a crash may come after any.
@@ -70,6 +73,14 @@ impl Features {
 
     pub fn set_release(&mut self, release: &Release) {
         self.set_state(RELEASE, release);
+    }
+
+    pub fn scrub(&self) -> Option<Scrub> {
+        self.has(SCRUB).then(|| self.state(SCRUB).unwrap_or_default())
+    }
+
+    pub fn set_scrub(&mut self, scrub: &Scrub) {
+        self.set_state(SCRUB, scrub);
     }
 
     pub fn has(&self, name: &str) -> bool {

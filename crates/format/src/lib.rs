@@ -32,6 +32,7 @@ pub mod postings;
 pub mod record;
 pub mod release;
 pub mod reservation;
+pub mod scrub;
 pub mod settings;
 pub mod shard;
 pub mod snapshot;
@@ -55,4 +56,5 @@ pub use ids::{CommitNo, DiskAddr, Incarnation, Ino, Slot, SnapshotId, Term, Time
 pub use key::{Key, KeyRange, Kind};
 pub use ledger::{Ledger, Ledgers};
 pub use settings::Settings;
+pub use status::path_text;
 pub use tag::Tag;

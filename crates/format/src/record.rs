@@ -12,6 +12,7 @@ use crate::accounts::SpaceUse;
 use crate::catalog::{Position, Segment};
 use crate::limits::MAX_KEY;
 use crate::release::Release;
+use crate::scrub::Scrub;
 use crate::shard::Shard;
 use crate::snapshot::Step;
 use crate::state::ListedDisk;
@@ -148,6 +149,7 @@ pub enum Record {
     Snapshots(Step),
     /// From here on no older release may use the volume.
     Upgraded(Release),
+    Scrubbed(Scrub),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -205,6 +205,12 @@ settings! {
     /// The extents that the server keeps at hand, at most. It keeps its large ones all the same.
     pool_extents: u64 = 64 * KIB,
 
+    /// The leader starts to read the whole volume this often, to find damage that nobody has met yet.
+    #[serde(with = "humantime_serde")]
+    scrub_interval: Duration = Duration::from_hours(7 * 24),
+    /// It reads this fast, or a sixteenth as fast while many nodes are writing. 0: never.
+    scrub_bytes_per_s: u64 = 128 * MIB,
+
     /// The snapshots that the leader makes by itself, and how many it keeps: `hourly:24,daily:30`.
     ///
     /// Off by default. It gains a way to undo a deletion. It is off because deleted files then keep their space for as long

@@ -80,6 +80,9 @@ impl State {
         if let Record::Upgraded(release) = record {
             features::check_release(release).map_err(|outdated| Refusal(outdated.to_string()))?;
         }
+        if let Record::Scrubbed(_) = record {
+            require!(self.features.has(features::SCRUB), "the volume lacks the feature for scrubbing");
+        }
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
@@ -98,6 +101,7 @@ impl State {
         match record {
             Record::FeatureOn { name } => self.features.turn_on(name),
             Record::Upgraded(release) => self.features.set_release(release),
+            Record::Scrubbed(scrub) => self.features.set_scrub(scrub),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),
             Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
             Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.wardens.remove(who),

@@ -1,4 +1,4 @@
-//! What the leader tells an operator. Any user of a mount may ask, so it holds no file's name and no tag.
+//! What the leader tells an operator. Any user of a mount may ask, so it holds no tag, and a mount passes on no file's name.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,6 +33,10 @@ pub struct Status {
     /// In order of key.
     pub shards: Vec<ShardStatus>,
     pub damage: Vec<DamageStatus>,
+    /// Of the files whose data is damaged.
+    pub damaged_paths: Vec<String>,
+    /// `None` until the volume has that feature.
+    pub scrub: Option<ScrubStatus>,
     /// By tier. Tier 0 is the chunks.
     pub tiers: Vec<Tier>,
     /// Tells volumes apart. Any user may see it, so it is a one-way hash of the id, which keys the checksums.
@@ -190,6 +194,24 @@ impl DamageStatus {
     pub fn is_of_data(&self) -> bool {
         matches!(self.place, DamagedPart::Data { .. })
     }
+}
+
+/// For messages: control characters are escaped, and what isn't UTF-8 is replaced.
+pub fn path_text(path: &[u8]) -> String {
+    let shown = |c: char| if c.is_control() { c.escape_default().collect() } else { String::from(c) };
+    String::from_utf8_lossy(path).chars().map(shown).collect()
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// The leader's setting.
+    pub bytes_per_s: u64,
+    /// How long ago the pass that is under way began, and what it has read.
+    pub running_s: Option<f64>,
+    pub bytes_read: u64,
+    /// Those that have ended, and how long ago the last did.
+    pub passes: u64,
+    pub last_ended_s: Option<f64>,
 }
 
 /// A sector of a file, and where it was stored when a node read it.

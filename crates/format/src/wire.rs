@@ -114,6 +114,8 @@ pub enum Order {
     GiveUp(Vec<DamageStatus>),
     /// Turn on what this release adds. It is refused unless every process runs it.
     Upgrade(release::Release),
+    /// Start a pass of the scrub, unless one is under way.
+    Scrub,
 }
 
 /// Why an order isn't carried out.

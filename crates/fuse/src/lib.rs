@@ -93,12 +93,14 @@ use shoal_node::Node;
 use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
-pub use crate::control::{changes, counts, paths_of, query, query_after, retag, search, status};
+pub use crate::control::{
+    HeldSnapshot, changes, counts, paths_of, query, query_after, retag, search, status,
+};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
-pub use crate::options::{Options, Restrictions, VOLUME_XATTR};
+pub use crate::options::{Options, Restrictions, VOLUME_XATTR, access_of};
 pub use crate::pages::pinned::run_tester as run_page_tester;
 pub use crate::peeker::run as run_peeker;
 pub use crate::requests::negotiate;

@@ -6,6 +6,14 @@ use rustix::mount::{MountAttrFlags, MountFlags};
 
 /// Any directory of a mount has this attribute, whose value is [`Options::volume`].
 pub const VOLUME_XATTR: &CStr = c"system.shoal.volume";
+/// Likewise for [`Options::access`].
+pub const ACCESS_XATTR: &CStr = c"system.shoal.access";
+
+pub fn access_of(mount: &std::path::Path) -> std::io::Result<Vec<u8>> {
+    let mut value = Vec::with_capacity(64 << 10);
+    rustix::fs::getxattr(mount, ACCESS_XATTR, rustix::buffer::spare_capacity(&mut value))?;
+    Ok(value)
+}
 
 #[derive(Debug, Clone, Default)]
 pub struct Options {
@@ -14,6 +22,8 @@ pub struct Options {
     pub only_fsync_saves: bool,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
+    /// How another process on this machine can reach the disks, if it may read the keys.
+    pub access: String,
 }
 
 /// A mount has them before it is in the tree. Set later, they would be missing from the copies that it has spread.

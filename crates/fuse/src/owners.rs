@@ -62,6 +62,13 @@ impl Asker {
             || self.uid == 0 && thread.file_user() != Some(0)
     }
 
+    /// Whether it may act on the whole volume. A container's root may have been given only one directory.
+    /// An ordinary user who runs the node has the cluster's keys, and could do it anyway.
+    pub fn administers(self) -> bool {
+        self.is_root() && self.may_unmount()
+            || !crate::is_root() && self.uid == nix::unistd::geteuid().as_raw()
+    }
+
     /// If so, no mount hides anything from it.
     pub fn may_unmount(self) -> bool {
         self.has(Capabilities::SYS_ADMIN)

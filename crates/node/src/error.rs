@@ -39,6 +39,8 @@ pub enum Error {
     PastEnd,
     #[error("not permitted")]
     NotPermitted,
+    #[error("only root may do that (in a container, with CAP_SYS_ADMIN)")]
+    NotAdministrator,
     #[error("permission denied")]
     Denied,
     #[error("a file can't be both a running program and open for writing")]
@@ -140,7 +142,7 @@ impl Error {
             Error::NoAttribute => libc::ENODATA,
             Error::AttributeTooLarge | Error::BadTag(BadTag::ValueTooLong) => libc::E2BIG,
             Error::PastEnd => libc::ENXIO,
-            Error::NotPermitted => libc::EPERM,
+            Error::NotPermitted | Error::NotAdministrator => libc::EPERM,
             Error::Denied => libc::EACCES,
             Error::TextBusy => libc::ETXTBSY,
             Error::Mapped => libc::EIO,

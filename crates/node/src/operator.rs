@@ -44,6 +44,16 @@ impl Node {
         env.timeout(PATIENCE, asking).await.unwrap_or(false)
     }
 
+    /// The volume's disks, for reading, by connections and a cache of their own.
+    pub async fn open_disks(&self, cache_bytes: u64) -> Result<Volume> {
+        Ok(self.core.volume.reopen(Access::Observer, cache_bytes).await?)
+    }
+
+    /// See [`order`].
+    pub async fn order(&self, order: Order) -> Result<()> {
+        give_order(&self.core.env, &self.core.volume, order, Duration::from_secs(60)).await
+    }
+
     /// The leader's account of the cluster. Waits out a failover, but not an outage.
     pub async fn status(&self) -> Result<Status> {
         let Core { env, settings, volume, .. } = &*self.core;
@@ -66,9 +76,13 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Status> {
 /// Has the leader change the cluster, and waits until it has. It outlasts failovers and other troubles
 /// that may pass, for about `patience`.
 pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patience: Duration) -> Result<()> {
-    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
+    give_order(env, &Volume::open(devices, Access::Observer, 0).await?, order, patience).await
+}
+
+async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
+    let until = env.now() + patience;
     loop {
-        let greeted = session::greet(env, &volume, patience, || Purpose::Order(order.clone())).await;
+        let greeted = session::greet(env, volume, patience, || Purpose::Order(order.clone())).await;
         match greeted.map(|greeted| greeted.greeting) {
             Err(Error::NoLeader(_)) | Ok(Greeting::Obeyed(Err(Objection { may_pass: true, .. })))
                 if env.now() < until =>

@@ -1,7 +1,7 @@
-//! The files whose data nodes have failed to read, for the status and the alerts. Nothing is decided by it.
+//! The files whose data a node or the scrub has failed to read, for the status and the alerts. Nothing is decided by it.
 //!
-//! A file stays on the list until that sector reads right, or is no longer part of it. The list ends with the term,
-//! and nodes tell each new leader what they have met.
+//! A file stays on the list until that sector reads right, or is no longer part of it. The scrub journals the list,
+//! and nodes also tell each new leader what they have met.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,25 +11,28 @@ use shoal_disk::{Error, Result, Volume};
 use shoal_env::{Env, Mark};
 use shoal_format::limits::SECTOR;
 use shoal_format::status::{DamageStatus, DamagedPart, FileSector};
-use shoal_format::{Ino, Settings};
+use shoal_format::{Ino, Settings, path_text};
 use tracing::{error, warn};
 
 use crate::locks::Locks;
 
 /// Files beyond this many are left out. Whoever reads one again reports it again.
 const MOST_FILES: usize = 256;
+/// Renames may make the way up seem endless.
+const MOST_NAMES: usize = 256;
 
 pub struct DamagedData {
     env: Env,
     volume: Volume,
     locks: Arc<Locks>,
-    /// One sector of each.
-    files: Mutex<BTreeMap<Ino, FileSector>>,
+    /// One sector of each, and its path as last seen.
+    files: Mutex<BTreeMap<Ino, (FileSector, Option<String>)>>,
 }
 
 impl DamagedData {
-    pub fn new(env: &Env, volume: Volume, locks: Arc<Locks>) -> Self {
-        Self { env: env.clone(), volume, locks, files: Mutex::default() }
+    pub fn new(env: &Env, volume: Volume, locks: Arc<Locks>, known: Vec<FileSector>) -> Self {
+        let files = Mutex::new(known.into_iter().map(|sector| (sector.ino, (sector, None))).collect());
+        Self { env: env.clone(), volume, locks, files }
     }
 
     /// A node's word isn't enough: the file may have changed since, or the fault be on that node's way to the disk.
@@ -38,11 +41,12 @@ impl DamagedData {
         if !has_room(&self.files.lock()) || self.is_damaged(sector).await != Some(true) {
             return;
         }
+        let path = self.path_of(sector.ino).await;
         let mut files = self.files.lock();
         if has_room(&files) {
-            files.insert(sector.ino, sector);
+            files.insert(sector.ino, (sector, path.clone()));
             let (inode, offset, block) = (sector.ino.0, sector.number * SECTOR, sector.ptr);
-            error!(event = "data_damaged", inode, offset, ?block, "a file's data doesn't read right");
+            error!(event = "data_damaged", path, inode, offset, ?block, "a file's data doesn't read right");
             self.env.mark(Mark::DataDamageFound);
         }
     }
@@ -61,6 +65,29 @@ impl DamagedData {
         }
     }
 
+    /// From the volume's root. `None` if it has no name, or the way up can't be read.
+    async fn path_of(&self, mut ino: Ino) -> Option<String> {
+        let mut names = Vec::new();
+        while ino != Ino::ROOT {
+            let inode = self
+                .locks
+                .committed_inode(ino)
+                .await
+                .filter(|it| it.nlink > 0 && names.len() < MOST_NAMES)?;
+            names.insert(0, inode.name.to_vec());
+            ino = inode.parent;
+        }
+        Some(path_text(&names.join(&b'/')))
+    }
+
+    pub fn sectors(&self) -> Vec<FileSector> {
+        self.files.lock().values().map(|(sector, _)| *sector).collect()
+    }
+
+    pub fn paths(&self) -> Vec<String> {
+        self.files.lock().values().filter_map(|(_, path)| path.clone()).collect()
+    }
+
     pub fn report(&self) -> Vec<DamageStatus> {
         let report = |&FileSector { ino, number, ptr }: &FileSector| DamageStatus {
             block: ptr,
@@ -68,15 +95,13 @@ impl DamagedData {
             inodes: vec![(ino, ino)],
             is_given_up: false,
         };
-        self.files.lock().values().map(report).collect()
+        self.sectors().iter().map(report).collect()
     }
 
     /// Runs for as long as this server leads.
     pub async fn recheck(self: Arc<Self>, settings: Settings) -> Result<()> {
         loop {
-            self.env.sleep(8 * settings.heartbeat).await;
-            let listed = Vec::from_iter(self.files.lock().values().copied());
-            for sector in listed {
+            for sector in self.sectors() {
                 if self.is_damaged(sector).await == Some(false) {
                     self.files.lock().remove(&sector.ino);
                     let inode = sector.ino.0;
@@ -84,8 +109,12 @@ impl DamagedData {
                         event = "data_mended",
                         inode, "damaged data reads right again, or has been deleted"
                     );
+                } else {
+                    let path = self.path_of(sector.ino).await;
+                    self.files.lock().entry(sector.ino).and_modify(|file| file.1 = path);
                 }
             }
+            self.env.sleep(8 * settings.heartbeat).await;
         }
     }
 }

@@ -29,6 +29,7 @@ use crate::members::{self, Members};
 use crate::merge::{self, Merger};
 use crate::pace::Holds;
 use crate::probes::Probes;
+use crate::scrub::Scrubber;
 use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
 use crate::snapshots::Snapshotter;
@@ -214,6 +215,19 @@ impl Leader {
             address: address.to_owned(),
             offers: Default::default(),
         });
+        let damaged = published.read().state.features.scrub().unwrap_or_default().damaged;
+        let scrubber = Arc::new(Scrubber {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            backlog: backlog.clone(),
+            merger: merger.clone(),
+            compactor: compactor.clone(),
+            damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone(), damaged)),
+            progress: Default::default(),
+        });
         let reporter = Arc::new(Reporter {
             env: env.clone(),
             settings: settings.clone(),
@@ -227,7 +241,8 @@ impl Leader {
             address: address.to_owned(),
             events,
             probes: Probes::new(env, volume.clone(), settings.heartbeat),
-            damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
+            damaged_data: scrubber.damaged_data.clone(),
+            scrubber,
             workers: workers.clone(),
             peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
@@ -363,6 +378,7 @@ impl Leader {
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
+            env.start(Lane::Bulk, parts.reporter.scrubber.clone().run()),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.damaged_data.clone().recheck(settings.clone())),
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),

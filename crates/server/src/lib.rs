@@ -12,6 +12,7 @@
 //! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
 //! | `status`, `search`, `spread`, `snapshots` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots |
+//! | `scrub` | Reads the whole volume, slowly, to find damage |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -35,6 +36,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod scrub;
 mod search;
 mod sessions;
 mod snapshots;

@@ -9,6 +9,7 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::journal::JournalPos;
 use shoal_format::key::range;
 use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
+use shoal_format::scrub::Scrub;
 use shoal_format::shard::{MainTree, Shard};
 use shoal_format::state::State;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
@@ -32,6 +33,7 @@ pub async fn mkfs_for(
     let volume = claim(env, devices, settings).await?;
     let mut state = State::new(volume.labels().copied());
     state.features.set_release(&env.release());
+    state.features.set_scrub(&Scrub { last: Some((env.wall_time(), env.wall_time())), ..Scrub::default() });
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();

@@ -17,6 +17,7 @@ use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::probes::Probes;
+use crate::scrub::Scrubber;
 use crate::upgrade::rolling::Peers;
 use crate::view::{self, Published};
 use crate::workers::Workers;
@@ -37,6 +38,7 @@ pub struct Reporter {
     pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
+    pub scrubber: Arc<Scrubber>,
     pub peers: Arc<Peers>,
 }
 
@@ -56,7 +58,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
-    let processes = reporter.peers.processes();
+    let (processes, scrub) = (reporter.peers.processes(), reporter.scrubber.report());
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -105,6 +107,8 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         servers: reporter.workers.report(),
         shards: reporter.merger.shards(now),
         damage: [merge::damage_report(&catalog.main), reporter.damaged_data.report()].concat(),
+        damaged_paths: reporter.damaged_data.paths(),
+        scrub,
         backlog: reporter.backlog.report_on(&published, now),
         tiers,
         inodes: news.inodes,

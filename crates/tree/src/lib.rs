@@ -22,6 +22,7 @@ mod merge;
 mod pages;
 mod rewrite;
 mod scan;
+mod stretch;
 mod trails;
 
 pub use ahead::{fetch_inner, leaves_over};
@@ -36,4 +37,5 @@ pub use merge::{able_to_catch_up, give_up, may_join, merge};
 pub use pages::{fetch_pages, fetch_top};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;
+pub use stretch::{Stretch, read_stretch};
 pub use trails::{follow, shorten, shorten_by_reading};

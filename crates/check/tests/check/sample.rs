@@ -191,7 +191,15 @@ pub fn sample() -> Forge {
 
 /// So tight that every window holds one key of the runs, and one bucket of each relation is named.
 pub fn tight_limits() -> Limits {
-    Limits { workers: 1, window_bytes: 0, cache_bytes: 0, naming_bytes: 0, listed: 3, reads_snapshots: true }
+    Limits {
+        workers: 1,
+        window_bytes: 0,
+        cache_bytes: 0,
+        naming_bytes: 0,
+        listed: 3,
+        reads_snapshots: true,
+        ..Limits::default()
+    }
 }
 
 #[test]

@@ -142,6 +142,14 @@ fn leader(page: &mut Page, status: &Status) {
         (state, status.damage.iter().filter(|damage| damage.is_given_up == is_given_up).count() as u64)
     });
     page.gauges("shoal_damaged_blocks", "Blocks that don't read right", "state", damaged);
+    if let Some(scrub) = &status.scrub {
+        page.gauge(
+            "shoal_scrub_read_bytes",
+            "What the scrub's present pass has read",
+            scrub.bytes_read as f64,
+        );
+        page.gauge("shoal_scrub_passes", "The passes that the scrub has completed", scrub.passes as f64);
+    }
     let silent = status.disks.iter().map(|disk| (&disk.address, disk.silent_s.unwrap_or(0.0)));
     page.gauges(
         "shoal_disk_silent_seconds",

@@ -107,6 +107,7 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
             server.locked_ranges
         )?;
     }
+    writeln!(text, "Scrub    {}", words::scrub(status))?;
     writeln!(text, "Release  {}", releases::summary(status).join("\n         "))?;
     let unmended = Vec::from_iter(status.members.iter().filter(|member| member.has_unsafe_sendfile));
     if let Some(first) = unmended.first() {
@@ -116,6 +117,9 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     }
     for trouble in words::troubles(status) {
         writeln!(text, "Trouble  {trouble}")?;
+    }
+    for path in &status.damaged_paths {
+        writeln!(text, "Damaged  {path}")?;
     }
 
     writeln!(text, "\n{:16} {:>10} {:>10} {:>10}  DRAINED BY", "BACKLOG", "WAITING", "SLOWS AT", "STOPS AT")?;

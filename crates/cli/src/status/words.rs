@@ -106,6 +106,25 @@ pub fn volume(status: &Status) -> String {
     )
 }
 
+pub fn scrub(status: &Status) -> String {
+    let Some(scrub) = &status.scrub else { return "off until `shoal upgrade`".into() };
+    let last = scrub
+        .last_ended_s
+        .map_or("no pass has ended yet".into(), |ago| format!("the last pass ended {} ago", time(ago)));
+    let used =
+        status.total_bytes.saturating_sub(status.free_bytes + status.snapshot_bytes).max(scrub.bytes_read);
+    match scrub.running_s {
+        _ if scrub.bytes_per_s == 0 => format!("off; {last}"),
+        Some(running) => format!(
+            "has read {} of about {} in {}; {last}",
+            bytes(scrub.bytes_read),
+            bytes(used),
+            time(running)
+        ),
+        None => format!("idle; {last}"),
+    }
+}
+
 fn free_share(status: &Status) -> f64 {
     status.free_bytes as f64 / status.total_bytes.max(1) as f64
 }

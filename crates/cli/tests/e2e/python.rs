@@ -64,3 +64,8 @@ fn changes() {
 fn backup() {
     run("backup", "");
 }
+
+#[test]
+fn operator() {
+    run("operator", "");
+}

@@ -26,14 +26,14 @@ pub fn explain_refusal(error: io::Error) -> io::Error {
     }
 }
 
-struct Client {
+pub(super) struct Client {
     dir: File,
     unread: Bytes,
     protocol: u32,
 }
 
 impl Client {
-    fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
+    pub(super) fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
         Self::ask_at(File::open(mount)?, ask)
     }
 
@@ -100,7 +100,7 @@ impl Client {
         }))
     }
 
-    fn told(&mut self) -> io::Result<Told> {
+    pub(super) fn told(&mut self) -> io::Result<Told> {
         let (mut len, mut encoded) = ([0; 4], Vec::new());
         self.read_exact(&mut len)?;
         self.take(u32::from_le_bytes(len).into()).read_to_end(&mut encoded)?;
@@ -229,10 +229,14 @@ pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<b
     Ok(done)
 }
 
-/// The leader's account of the cluster that `mount` belongs to.
+/// The leader's account of the cluster that `mount` belongs to. It has only the paths that [`paths_of`] gives.
 pub fn status(mount: &Path) -> io::Result<Status> {
-    match Client::ask(mount, &Ask::Status)?.told()? {
-        Told::Status(status) => Ok(*status),
-        _ => Err(io::Error::other("the mount gave no status")),
-    }
+    let Told::Status(mut status) = Client::ask(mount, &Ask::Status)?.told()? else {
+        return Err(io::Error::other("the mount gave no status"));
+    };
+    let damaged = status.damage.iter().filter(|it| it.is_of_data()).flat_map(|it| &it.inodes);
+    // Other damage may hide them, and must not hide the status.
+    let hits = paths_of(mount, damaged.map(|(ino, _)| *ino))?.flatten().flatten();
+    status.damaged_paths = hits.map(|hit| shoal_format::path_text(&hit.path)).collect();
+    Ok(*status)
 }

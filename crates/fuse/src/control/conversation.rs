@@ -9,6 +9,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
 use shoal_format::release::{PROTOCOLS, speaking};
+use shoal_format::status::Status;
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
@@ -210,7 +211,16 @@ impl Conversation {
         let caller = caller(node, asker, (device, top), seat);
         match ask {
             Ask::Status => {
-                self.unsent = frame(self.protocol, Ok(Told::Status(Box::new(node.status().await?)))).0
+                let status = Status { damaged_paths: Vec::new(), ..node.status().await? };
+                self.unsent = frame(self.protocol, Ok(Told::Status(status.into()))).0
+            }
+            Ask::Hold if !asker.administers() => return Err(Error::NotAdministrator),
+            Ask::Hold if Prefix::split(top).1 != top => {
+                return Err(Error::Invalid("give a directory outside `.snapshots`"));
+            }
+            Ask::Hold => {
+                self.slow =
+                    Some(Slow::start(node, Lane::Bulk, self.protocol, super::hold::answers(node.clone())))
             }
             Ask::Search(search) => {
                 self.give_hits(node, top, search.begin(node, Vec::new(), top, caller.await?)?)

@@ -10,6 +10,7 @@
 mod client;
 mod conversation;
 mod covers;
+mod hold;
 mod seats;
 mod witness;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
+use shoal_format::snapshot::Snapshot;
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
@@ -24,6 +26,7 @@ use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 pub(crate) use self::client::explain_refusal;
 pub use self::client::{changes, counts, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
+pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
 
 /// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
@@ -53,6 +56,8 @@ enum Ask {
     Table(Search, Vec<Column>),
     Paths(Vec<Ino>),
     Changes(ChangeQuery),
+    /// See [`hold`].
+    Hold,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +91,7 @@ enum Told {
     /// Hits that have cells.
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
     Changes(Vec<Changed>),
+    Held(Box<Snapshot>),
 }
 
 impl Told {

@@ -102,6 +102,10 @@ impl Locks {
         Some(Span::decode(span).ok()?.0[(number % SPAN_SECTORS) as usize] == Some(ptr))
     }
 
+    pub async fn committed_inode(&self, ino: Ino) -> Option<Inode> {
+        Inode::decode(&self.committed(Key::inode(ino)).await?.items.first()?.1).ok()
+    }
+
     async fn committed(&self, key: Key) -> Option<Found> {
         /// A merge may reuse a block meanwhile.
         const ATTEMPTS: u32 = 8;

@@ -13,6 +13,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::page::Page;
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
+use shoal_format::wire::Order;
 use shoal_format::{DiskAddr, Ino, Key, Ptr, Settings, Tag, Term, codec};
 use shoal_node::{Error, New, Node, Query};
 use shoal_store::Medium;
@@ -440,5 +441,49 @@ fn a_node_takes_no_change_to_keys_that_were_damaged_under_its_cache() {
         node.write(files[500].ino, 0, b"fine").await.unwrap();
         node.sync().await.unwrap();
         assert_eq!(node.write(files[1].ino, 0, b"dropped").await, Err(shoal_disk::Error::Lost.into()));
+    });
+}
+
+#[test]
+fn a_scrub_finds_what_nobody_reads_and_the_checker_names_the_files() {
+    run(None, async |env| {
+        let (sample, files) = sample(env).await;
+        let targets = [Target::InnerPage, Target::LastLeaf, Target::SortedFile, Target::Data];
+        for (target, harm) in targets.into_iter().zip(HARMS.into_iter().cycle()) {
+            let rig = copy_of(&sample, settings()).await;
+            let (running, node) = (rig.serve(false, None).await, rig.join().await);
+            rig.drain(&node).await;
+            let scrub = async |passes| {
+                node.order(Order::Scrub).await.unwrap();
+                rig.until(async || rig.marks(Mark::ScrubEnded) == passes).await;
+                node.status().await.unwrap()
+            };
+            assert!(scrub(1).await.damage.is_empty());
+            assert!(rig.marks(Mark::BytesScrubbed) > 60 * 3 * SECTOR);
+
+            let (addr, name) = target.locate(&rig, &files).await;
+            rig.platter.harm(addr, harm);
+            let status = scrub(2).await;
+            if target == Target::SortedFile {
+                rig.until(async || rig.marks(Mark::IndexRebuilt) > 0).await;
+                assert_eq!(failures(&node, &files).await, (0, 0));
+                continue;
+            }
+            assert_eq!(Vec::from_iter(status.damage.iter().map(|it| format!("{:?}", it.block))), [name]);
+            let mut unreadable = Vec::new();
+            for File { dir, ino, number } in &files {
+                if node.lookup(*dir, number.to_string().as_bytes()).await.is_err()
+                    || node.read(*ino, 0, 1 << 20).await.is_err()
+                {
+                    unreadable.push(format!("from 0/{number}"));
+                }
+            }
+            assert_eq!(status.damaged_paths, if target == Target::Data { &unreadable[..] } else { &[] });
+            running.stop().await;
+            let paths = rig.check().await.paths;
+            // A neighbour may have lost only an attribute.
+            assert!(unreadable.iter().all(|path| paths.contains(path)), "{unreadable:?} {paths:?}");
+            assert!((1..=unreadable.len() + 1).contains(&paths.len()), "{unreadable:?} {paths:?}");
+        }
     });
 }

@@ -33,6 +33,7 @@ mod programs;
 mod pruning;
 mod returning_blocks;
 mod rings;
+mod scrubs;
 mod searches;
 mod seeds;
 mod sizes;

@@ -1,0 +1,49 @@
+//! Checks a volume that is in use. A node only holds a temporary snapshot, and the checker has threads of its own.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures::executor::block_on;
+use shoal_check::{Limits, Progress, Report, check_snapshot};
+use shoal_env::{RealHost, Threads};
+use shoal_fuse::HeldSnapshot;
+use shoal_node::Node;
+
+use crate::Config;
+use crate::config::Written;
+
+const CUT_SHORT: &str = "the check's snapshot was given up, as it is when the volume fills; check again";
+
+impl Config {
+    /// What a mount tells [`check_mount`]. The keys themselves stay in their files.
+    pub fn access_text(&self) -> Result<String> {
+        let keys = self.keys.as_ref().map(std::path::absolute).transpose()?;
+        let (stores, tls, copy) = (self.stores.clone(), Some(keys.is_some()), self.copy.clone());
+        Ok(toml::to_string(&Written { stores, keys, tls, copy, ..Written::default() })?)
+    }
+}
+
+/// `mount` is any directory of one. The caller must be able to read the keys that it was mounted with.
+pub fn check_mount(mount: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
+    let (mut held, snapshot) = HeldSnapshot::take(mount)?;
+    let config = toml::from_slice::<Written>(&shoal_fuse::access_of(mount)?)?.resolve(Path::new("/"))?;
+    let (env, devices) = config.connect(Threads::whole_machine())?;
+    let report = block_on(async {
+        let volume = shoal_check::open(&env, &devices, limits).await?;
+        check_snapshot(&env, volume, &snapshot, limits, progress).await
+    });
+    if !report.as_ref().is_ok_and(Report::is_clean) {
+        held.confirm().context(CUT_SHORT)?;
+    }
+    Ok(report?)
+}
+
+pub fn check_node(node: &Node, limits: &Limits, progress: &Progress) -> Result<Report> {
+    let env = RealHost::start(Threads::whole_machine(), None)?;
+    block_on(async {
+        let (held, volume) = (node.temporary_snapshot().await?, node.open_disks(limits.cache_bytes).await?);
+        let report = check_snapshot(&env, volume, &held.snapshot, limits, progress).await;
+        ensure!(report.as_ref().is_ok_and(Report::is_clean) || !held.is_deleted().await?, CUT_SHORT);
+        Ok(report?)
+    })
+}
