@@ -17,6 +17,7 @@ mod operator;
 mod search;
 mod snapshots;
 mod text;
+mod totals;
 mod wait;
 
 /// For this module alone. The C library's took a fifth of an ingest's time.
@@ -37,6 +38,7 @@ mod _native {
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
+        totals::du,
     };
 
     #[pymodule_export]

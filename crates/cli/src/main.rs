@@ -11,6 +11,7 @@ mod check;
 mod claim;
 mod compact;
 mod daemon;
+mod du;
 mod fstab;
 mod give_up;
 mod local;
@@ -94,6 +95,8 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
+    /// Count the files, directories and bytes beneath a directory
+    Du(du::Du),
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -166,6 +169,7 @@ impl Command {
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Du(du) => du.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Changes(changes) => changes.run(),
             Command::Backup(backup) => backup.run(),

@@ -326,6 +326,8 @@ pub enum Notice {
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
     Snapshots { newest: Option<SnapshotId> },
+    /// The totals are about to be read. Every node commits, and then answers.
+    Counting,
     /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
     Overwriting(Range<u64>),
 }
@@ -341,7 +343,12 @@ impl Notice {
     pub fn is_for_all(&self) -> bool {
         matches!(
             self,
-            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots { .. }
+            Notice::Owner
+                | Notice::Moved
+                | Notice::Lost
+                | Notice::Commit { .. }
+                | Notice::Snapshots { .. }
+                | Notice::Counting
         )
     }
 }
@@ -492,6 +499,8 @@ pub enum Call {
     LongItems { done: Vec<Key> },
     /// [`Reply::SnapshotList`].
     ManageSnapshots(snapshot::Request),
+    /// [`Reply::Totals`].
+    Totals(crate::totals::Request),
 }
 
 impl Call {
@@ -619,6 +628,7 @@ pub enum Reply {
     Keys(Vec<Key>),
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
+    Totals(crate::totals::Answer),
 }
 
 impl Reply {

@@ -19,6 +19,7 @@ mod program;
 mod queries;
 mod run;
 mod snapshots;
+mod totals;
 mod witness;
 mod workload;
 mod world;

@@ -66,6 +66,11 @@ fn backup() {
 }
 
 #[test]
+fn totals() {
+    run("totals", NO_TIMED_COMMITS);
+}
+
+#[test]
 fn operator() {
     run("operator", "");
 }

@@ -246,6 +246,16 @@ impl Conversation {
                 let changes = node.changes(query, split_top(top)?.1, caller.await?).map_ok(Told::Changes);
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, self.protocol, changes));
             }
+            Ask::Du => {
+                let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
+                let counting = async move { own.du(top, caller).await.map(Told::Amounts) };
+                self.slow = Some(Slow::start(
+                    node,
+                    Lane::Query { is_long: true },
+                    self.protocol,
+                    stream::once(counting),
+                ));
+            }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), split_top(top)?.1, caller.await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {

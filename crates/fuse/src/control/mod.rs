@@ -24,7 +24,7 @@ use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{changes, counts, paths_of, query, query_after, retag, search, status};
+pub use self::client::{changes, counts, du, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
@@ -56,6 +56,7 @@ enum Ask {
     Table(Search, Vec<Column>),
     Paths(Vec<Ino>),
     Changes(ChangeQuery),
+    Du,
     /// See [`hold`].
     Hold,
 }
@@ -91,6 +92,7 @@ enum Told {
     /// Hits that have cells.
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
     Changes(Vec<Changed>),
+    Amounts(shoal_node::ByUser),
     Held(Box<Snapshot>),
 }
 

@@ -124,6 +124,10 @@ scenarios! {
         only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
         a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
     }
+    totals {
+        du_equals_find_under_churn_and_after_a_failover: "--nodes 3 --set commit_interval=1h",
+        du_shows_a_user_only_what_find_does: "--nodes 2 --servers 1",
+    }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",
