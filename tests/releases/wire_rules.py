@@ -45,6 +45,8 @@ def read(root: Path) -> Wire:
     types: dict[str, list[Layout]] = {}
     for path in sorted(path for place in PLACES for path in (root / "crates" / place).rglob("*.rs")):
         source = re.sub(r'//.*|"(?:[^"\\]|\\[\s\S])*"|\'"\'', "", path.read_text())
+        for name in re.findall(r"impl Serialize for (\w+)", source):
+            source = re.sub(rf"(struct|enum) {name}\b", r"derive(Serialize) \g<0>", source)
         for found in re.finditer(r"derive\([^)]*\bSerialize\b.*?\b(struct|enum) (\w+)[^({;]*", source, re.DOTALL):
             body = parts(re.sub(r"#\[.*?\]|\bpub\b(\(\w+\))?|\s", "", source[found.end() :], flags=re.DOTALL))
             variants = [re.findall(r"(\w+)(.*)", part)[0] for part in body] if found[1] == "enum" else None

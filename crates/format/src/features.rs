@@ -132,6 +132,10 @@ impl Features {
         bytes.map_or_else(|| Ok(T::default()), |bytes| codec::decode(bytes, name))
     }
 
+    pub fn state_bytes(&self, name: &str) -> u64 {
+        self.0.get(name).map_or(0, |bytes| bytes.len() as u64)
+    }
+
     pub(crate) fn set_state(&mut self, name: &str, state: &impl Serialize) {
         self.0.insert(name.into(), codec::encode(state).into());
     }
