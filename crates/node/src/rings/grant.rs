@@ -21,6 +21,8 @@ use crate::txn::{Effect, Step, Txn};
 
 /// In a directory that can't be leased whole, the range goes this many names beyond the new one.
 const NAMES_AHEAD: usize = 256;
+/// After so many files a program's next name is expected to be vacant.
+const PROVEN: u64 = 16;
 /// A lease that was used so lately isn't given to another program. Two would otherwise trade it for each file.
 const IN_USE: Duration = Duration::from_millis(2);
 
@@ -54,7 +56,11 @@ impl Ring {
             if others.flat_map(|ring| ring.names.within(dir..=dir)).any(|it| txn.now - it.used < IN_USE) {
                 return Ok(None);
             }
-            let Some((lease, taken)) = plan(txn, wish, dir, name, permit)? else { return Ok(None) };
+            let is_unproven = permit.is_new(wish)
+                && txn.state.rings.all.iter().any(|it| it.id == self.id && it.spent.files < PROVEN);
+            let Some((lease, taken)) = plan(txn, wish, dir, name, permit, is_unproven)? else {
+                return Ok(None);
+            };
             let state = &mut *txn.state;
             let Some(at) = state.rings.place_of(self.id) else { return Ok(None) };
             for (other, ring) in state.rings.all.iter_mut().enumerate() {
@@ -109,12 +115,13 @@ fn plan(
     dir: Ino,
     name: &[u8],
     permit: &Permit,
+    is_unproven: bool,
 ) -> Step<Option<(NameLease, Vec<Key>)>> {
     let applicant @ Applicant { maker, umask, .. } = &permit.applicant;
-    // A program that has made no file here yet may well be opening an old one.
+    // A program that has made few files, and none here, may well be opening an old one.
     let is_old = |txn: &mut Txn| match txn.state.items.get(&Key::entry(dir, name)) {
         Ok(known) => Ok(known.is_some()),
-        Err(_) if permit.is_new(wish) => is_taken(txn, dir, name),
+        Err(_) if is_unproven => is_taken(txn, dir, name),
         Err(_) => Ok(false),
     };
     if Name::is_valid(name) && !is_old(txn)? {
