@@ -102,6 +102,10 @@ impl File {
         (terms.cover(name) && mode <= 0o777).then_some((file, cost))
     }
 
+    pub fn has_sectors(&self) -> bool {
+        self.sectors != 0
+    }
+
     /// As `stat` counts them, in units of 512 bytes.
     pub fn blocks(&self) -> u64 {
         if self.sectors == 0 {

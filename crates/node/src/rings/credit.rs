@@ -75,7 +75,9 @@ impl State {
         let greatest = GREATEST_COST.max(inode);
         // No call pays for its directory's inode, nor for the items that its transaction only replaces.
         let leases: u64 = self.rings.all.iter().map(|ring| ring.names.len() as u64).sum();
-        let unpaid = leases * inode + 3 * greatest;
+        let files = self.rings.all.iter().flat_map(|ring| ring.files.iter().flatten());
+        let carried = files.filter(|file| file.is_carried).count() as u64;
+        let unpaid = (leases + 2 * carried) * inode + 3 * greatest;
         let most = MOST.bytes.min(self.settings.commit_item_bytes).min(self.room_left(Effect::Adds)) / rings;
         let mut shares = (0..8).map(|halvings| most >> halvings);
         shares.find(|share| self.has_log_space(share * rings + unpaid, greatest)).unwrap_or(0)

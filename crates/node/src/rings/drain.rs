@@ -93,7 +93,7 @@ impl State {
             let (file, cost) = shoal_ring::File::new(terms?, ring.inos.start.0, name, mode, *time)?;
             ring.spent = Some(ring.spent.plus(cost)).filter(|spent| spent.is_within(ring.limit))?;
             ring.inos.start = ring.inos.start.next();
-            let new = Box::new(LeasedFile { file, is_leased: true, is_open: false });
+            let new = Box::new(LeasedFile { file, is_leased: true, is_open: false, is_carried: false });
             if let Some(old) = ring.files[*slot].replace(new).filter(|old| old.is_open) {
                 self.close(Ino(old.file.ino));
             }

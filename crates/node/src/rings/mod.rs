@@ -8,7 +8,7 @@
 //!    numbers that have been granted (`credit`).
 //! 3. **A lease ends before anything that it rests on changes.** That takes no waiting, whatever the program is doing.
 //!    A lease on a file ends as soon as anybody else touches the file, so no kernel knows of one that is leased. It also
-//!    ends with the open set, so all its items and sectors are in there.
+//!    ends with the open set, so all its sectors are in there. Only an open file that has none outlasts that.
 //!
 //! A ring that asks for what it wasn't lent is closed (`drain`).
 
@@ -84,6 +84,8 @@ struct LeasedFile {
     is_leased: bool,
     /// The node counts it as open. That may outlast the lease.
     is_open: bool,
+    /// Its lease has outlasted an open set. Its next call may add items that an earlier one paid for.
+    is_carried: bool,
 }
 
 impl LeasedFile {
@@ -294,7 +296,10 @@ impl State {
 
     /// The rings must be shut, and the open set about to be frozen.
     pub fn end_file_leases(&mut self) {
-        self.rings.all.iter_mut().for_each(|ring| ring.end_files(|_| true));
+        for ring in &mut self.rings.all {
+            ring.end_files(|leased| !leased.is_open || leased.is_carried || leased.file.has_sectors());
+            ring.files.iter_mut().flatten().for_each(|leased| leased.is_carried = leased.is_leased);
+        }
     }
 
     /// Somebody has asked for the attributes of `ino`, which may be a directory with leased names.
