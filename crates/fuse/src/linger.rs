@@ -7,7 +7,7 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,10 +22,12 @@ const ROOMY_FOR: Duration = Duration::from_millis(20);
 /// And that it hasn't. Hundreds of mounts on one machine shouldn't all keep asking.
 const CROWDED_FOR: Duration = Duration::from_millis(250);
 
+static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+
 #[derive(Default)]
 pub struct Linger {
-    /// `/dev/fuse`, and how many cores we may use.
-    started: OnceLock<(OwnedFd, usize)>,
+    /// `/dev/fuse`.
+    requests: OnceLock<OwnedFd>,
     seen: Mutex<Seen>,
 }
 
@@ -38,22 +40,29 @@ struct Seen {
 
 impl Linger {
     pub fn start(&self, requests: BorrowedFd) -> io::Result<()> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let _ = self.started.set((requests.try_clone_to_owned()?, cores));
+        LazyLock::force(&CORES);
+        let _ = self.requests.set(requests.try_clone_to_owned()?);
         Ok(())
     }
 
     /// For the mount's thread, after an answer. It returns as soon as there is another request.
     pub fn wait(&self, node: &Node) {
-        let (env, longest) = (node.env(), node.settings().linger);
-        let (Some((requests, cores)), now) = (self.started.get(), env.now()) else { return };
-        if longest.is_zero() || !self.seen.lock().is_worthwhile(now, || has_room(*cores)) {
-            return;
-        }
+        let Some(requests) = self.requests.get().filter(|_| self.is_worthwhile(node)) else { return };
         let mut requests = [PollFd::new(requests, PollFlags::IN)];
-        while poll(&mut requests, Some(&Timespec::default())) == Ok(0) && env.now() - now < longest {
-            std::thread::yield_now();
-        }
+        spin(node, || poll(&mut requests, Some(&Timespec::default())) != Ok(0));
+    }
+
+    /// For a thread that has just answered a call.
+    pub fn is_worthwhile(&self, node: &Node) -> bool {
+        !node.settings().linger.is_zero()
+            && self.seen.lock().is_worthwhile(node.env().now(), || has_room(*CORES))
+    }
+}
+
+pub fn spin(node: &Node, mut has_call: impl FnMut() -> bool) {
+    let until = node.env().now() + node.settings().linger;
+    while !has_call() && node.env().now() < until {
+        std::thread::yield_now();
     }
 }
 

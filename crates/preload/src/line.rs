@@ -8,14 +8,16 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::thread::{futex, gettid};
 use rustix::time::Timespec;
-use shoal_ring::{Ask, AskSlot, Name, Outcome, Question, Shared};
+use shoal_ring::{Ask, AskSlot, Clock, Name, Outcome, Question, Shared};
 
-use crate::link::ring_bell;
+use crate::link::{Machine, ring_bell};
 use crate::memory::signal_mask;
 use crate::missing::bare_call;
 
 /// How soon a waiter notices that its node has died.
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+/// Waking a core that has gone to sleep takes longer than most answers do.
+const SPIN_NANOS: u64 = 200_000;
 
 pub struct Line {
     shared: &'static Shared,
@@ -58,6 +60,12 @@ impl Line {
     pub fn ask(&self, dir: u64, name: &[u8], ask: Ask) -> Outcome {
         self.slot.post(&Question { dir, name: Name::new(name), ask });
         ring_bell(self.shared);
+        if self.shared.is_lingering.load(SeqCst) != 0 {
+            let until = Machine.uptime() + SPIN_NANOS;
+            while self.slot.outcome().is_err() && Machine.uptime() < until {
+                rustix::thread::sched_yield();
+            }
+        }
         loop {
             let is_kept = self.shared.is_kept();
             match self.slot.outcome() {

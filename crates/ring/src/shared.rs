@@ -75,6 +75,8 @@ pub struct Shared {
     pub wanted_path: AtomicU64,
     /// The ring has had a lease in a directory that other nodes were using.
     pub has_shared: AtomicU32,
+    /// The node's thread has a core of its own, so an ask is worth waiting for awake.
+    pub is_lingering: AtomicU32,
     pub asks: [AskSlot; ASKS],
     pub steps: [StepSlot; STEPS],
     places: [LeaseSlot; PLACES],

@@ -15,13 +15,14 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{futex, gettid};
-use shoal_env::{Env, Lane};
+use shoal_env::Lane;
 use shoal_node::{Node, Owner, Ring};
 use shoal_ring::{ASKS, Shared};
 
 use super::memory::Memory;
 use super::remounts::Remounts;
 use crate::credentials::Thread;
+use crate::linger::{self, Linger};
 use crate::owners::Asker;
 use crate::requests::parked::park;
 use crate::revoker::Revoker;
@@ -36,7 +37,7 @@ pub struct Program {
     memory: Memory,
     process: Arc<OwnedFd>,
     is_dismissed: AtomicBool,
-    env: Env,
+    node: Node,
     revoker: Revoker,
     has_our_numbers: bool,
     /// For each slot of asks, so that a program has only so many under way.
@@ -57,7 +58,7 @@ impl Program {
         let watched = process.clone();
         let (ring, is_dismissed) =
             (node.add_ring(memory.clone(), move || has_exited(&watched)), AtomicBool::new(false));
-        let (env, revoker, is_answering) = (node.env().clone(), revoker.clone(), Default::default());
+        let (node, revoker, is_answering) = (node.clone(), revoker.clone(), Default::default());
         let has_our_numbers = Thread(pid.as_raw_nonzero().get() as u32).has_our_numbers();
         Ok(Arc::new(Self {
             pid,
@@ -66,7 +67,7 @@ impl Program {
             memory,
             process,
             is_dismissed,
-            env,
+            node,
             revoker,
             has_our_numbers,
             is_answering,
@@ -104,7 +105,7 @@ impl Program {
                 continue;
             };
             self.is_answering[at].store(true, SeqCst);
-            let (program, env) = (self.clone(), self.env.clone());
+            let (program, env) = (self.clone(), self.node.env().clone());
             let answering = async move {
                 let outcome = program.ring.answer(question, |dir| program.revoker.drop_attributes(dir)).await;
                 let slot = &program.shared().asks[at];
@@ -140,18 +141,24 @@ impl Program {
         while_alive(&shared.keeper, || {
             // This tells the program that its ring is ready.
             drop(stream);
+            let linger = Linger::default();
             while !self.is_dismissed.load(SeqCst) {
                 let _ = futex::wait(&shared.bell, futex::Flags::empty(), 0, Some(&TICK));
                 if shared.bell.swap(0, SeqCst) == 0 && has_exited(&self.process) {
                     break;
                 }
                 let turn = turns.lock();
-                self.answer_asks();
+                let has_answered = self.answer_asks();
                 self.ring.serve();
                 drop(turn);
                 // A program that is being paced looks again by itself.
                 if shared.is_paced.load(SeqCst) == 0 && shared.waiting.swap(0, SeqCst) != 0 {
                     let _ = futex::wake(&shared.waiting, futex::Flags::empty(), 1);
+                }
+                let lingers = has_answered && linger.is_worthwhile(&self.node);
+                shared.is_lingering.store(lingers.into(), SeqCst);
+                if lingers {
+                    linger::spin(&self.node, || shared.bell.load(SeqCst) != 0);
                 }
             }
             Ok(())
