@@ -53,7 +53,6 @@ impl Home {
         if permit == new && outcome != Outcome::NoPermit {
             self.with_link(place.device, |link| link.writer.note_permit(wish, [place.dir], permit));
         }
-        self.learn(place);
         matches!(outcome, Outcome::Done(_)).then_some(())
     }
 

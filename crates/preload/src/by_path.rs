@@ -90,18 +90,18 @@ impl Home {
 }
 
 /// Runs `make` for a file that may be new, and again if a lease can be had. If that doesn't make it, the mount will.
-fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer {
+fn making(place: &Place, make: impl Fn(&mut Process, usize, &Place) -> Answer) -> Answer {
     // Many programs make one file, and a ring would only cost them time.
     static HAS_MADE_ONE: AtomicBool = AtomicBool::new(false);
     // `None` without a ring.
-    let attempt = |may_wish: bool| {
+    let attempt = |place: &Place, may_wish: bool| {
         let home = home().filter(|home| home.may_have_ring_to(place.device))?;
         if !place.is_writable() {
             return Some(Err(None));
         }
         home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
-            let answer = make(process, link).inspect(|_| process.note_made());
+            let answer = make(process, link, place).inspect(|_| process.note_made());
             let Link { writer, shared, .. } = process.link(link);
             Some(answer.ok_or_else(|| {
                 (may_wish && are_within_limits()).then(|| writer.wish(shared, place.get()))?
@@ -109,12 +109,12 @@ fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer
         })
     };
     let connected = || HAS_MADE_ONE.swap(true, Relaxed).then(|| connect_to(place));
-    match attempt(true).or_else(|| connected().and_then(|()| attempt(true)))? {
+    match attempt(place, true).or_else(|| connected().and_then(|()| attempt(place, true)))? {
         Ok(answer) => Some(answer),
         Err(wished) => {
             let (wish, permit) = wished?;
             home()?.get_lease(place, wish, permit)?;
-            attempt(false)?.ok()
+            attempt(&home()?.learn(place).unwrap_or(*place), false)?.ok()
         }
     }
 }
@@ -174,7 +174,7 @@ pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
 
 /// The placeholder goes in place of `onto`, if that is given. It may have been put there even if there is no answer.
 pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> Answer {
-    making(place, |process, link| process.open(link, place, flags, mode, onto))
+    making(place, |process, link, place| process.open(link, place, flags, mode, onto))
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
@@ -198,7 +198,7 @@ pub fn make(from: usize, path: usize, mode: usize) -> Answer {
         let place = [0, libc::S_IFREG]
             .contains(&(mode as u32 & libc::S_IFMT))
             .then(|| place_for_new(from, path))??;
-        making(&place, |process, link| process.link(link).create(&place, mode, false).map(|_| 0))
+        making(&place, |process, link, place| process.link(link).create(place, mode, false).map(|_| 0))
     })
 }
 

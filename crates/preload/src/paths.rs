@@ -129,8 +129,9 @@ impl Home {
         Some(Place { device, dir: base, name, from, prefix, base, rest, walked: None })
     }
 
-    /// For a place that the kernel has found.
-    pub fn learn(&self, &Place { device, dir, from, prefix: parent, walked, .. }: &Place) -> Option<()> {
+    /// For a place that the kernel has found. Gives the same place by way of steps, if there are those.
+    pub fn learn<'a>(&self, place: &Place<'a>) -> Option<Place<'a>> {
+        let &Place { device, dir, from, prefix: parent, walked, .. } = place;
         let (shared, version) = (self.ring_to(device)?, walked?);
         let mut ends = (0..=parent.len())
             .filter(|end| end.checked_sub(1).map_or(parent[0] != b'/', |at| parent[at] == b'/'));
@@ -152,13 +153,14 @@ impl Home {
                     .then(|| self.paths.proofs[place].store(proof(dir.mount, version, ino), Relaxed))
                     .is_some()
             });
+            Some(Place { prefix, base, rest, walked: None, ..*place })
         } else {
             shared.uses_paths.store(1, Relaxed);
             // The first time, a new lease may be about to bring them.
             if shared.wanted_path.swap(dir.ino, SeqCst) == dir.ino {
                 ring_bell(shared);
             }
+            None
         }
-        Some(())
     }
 }

@@ -23,6 +23,7 @@ use crate::process::home;
 /// Since Linux 6.8. With a number that may be reused, a new mount could pass for one whose node is paused.
 const UNIQUE_MOUNT: StatxFlags = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
 
+#[derive(Clone, Copy)]
 pub struct Place<'a> {
     pub device: u64,
     pub dir: Directory,
@@ -140,7 +141,7 @@ impl<'a> Place<'a> {
         let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[], walked };
         if let Some(home) = home().filter(|home| !parent.is_empty() && home.may_have_ring_to(device)) {
             home.paths.note_walk(parent);
-            home.learn(&place);
+            return home.learn(&place).or(Some(place));
         }
         Some(place)
     }
@@ -164,6 +165,7 @@ impl<'a> Place<'a> {
         let (from, parent) = (borrow(self.from), self.prefix);
         let open = |path: &CStr| openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         let opened = if !parent.is_empty() {
+            let _line = self.walked.and_then(|_| Line::open(home()?.ring_to(self.device)?));
             open(Path::of(&[parent])?.get())
         } else if is_filtered() {
             open(self.path()?.get())
