@@ -17,8 +17,10 @@ use tracing::warn;
 use super::{LEASES_TO_COMMIT, Snapshotter};
 use crate::space::Need;
 
-/// However many follow the volume's changes, they share one new snapshot in this time.
-const FOLLOWING_INTERVAL: Duration = Duration::from_millis(500);
+/// However many follow the volume's changes, they share one new snapshot in ten times the time that the last
+/// took to make, within these bounds.
+const LEAST_INTERVAL: Duration = Duration::from_millis(200);
+const MOST_INTERVAL: Duration = Duration::from_millis(500);
 /// Any user can cause them, so they must leave room for root's.
 const MAX_TEMPORARY: usize = MAX_SNAPSHOTS / 4;
 
@@ -26,7 +28,8 @@ const MAX_TEMPORARY: usize = MAX_SNAPSHOTS / 4;
 pub struct Holds {
     /// By token, each with when it was last renewed.
     all: BTreeMap<u64, (SnapshotId, Instant)>,
-    last_made: Option<Instant>,
+    /// Before this, followers get no new snapshot.
+    next_due: Instant,
 }
 
 impl Snapshotter {
@@ -49,15 +52,16 @@ impl Snapshotter {
         }
         let mut holds = self.holds.lock().await;
         let all = self.temporary();
-        let is_too_soon =
-            after.is_some() && holds.last_made.is_some_and(|made| self.env.now() - made < FOLLOWING_INTERVAL);
+        let is_too_soon = after.is_some() && self.env.now() < holds.next_due;
         if !is_too_soon && all.last().is_none_or(|newest| newest.commit < latest) {
             if all.len() >= MAX_TEMPORARY {
                 return Err(Problem::TooManyReaders);
             }
-            holds.last_made = Some(self.env.now());
+            let began = self.env.now();
+            holds.next_due = began + MOST_INTERVAL;
             let name = format!("temporary-{:016x}", self.env.random());
             self.allocator.make_snapshot(name, Maker::TEMPORARY).await?;
+            holds.next_due = began + (10 * (self.env.now() - began)).clamp(LEAST_INTERVAL, MOST_INTERVAL);
         }
         let newest = self.temporary().pop().filter(|newest| Some(newest.commit) > after);
         Ok(newest.inspect(|newest| _ = holds.all.insert(token, (newest.id, self.env.now()))))

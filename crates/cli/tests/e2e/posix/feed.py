@@ -9,7 +9,7 @@ import stat
 import subprocess
 
 from cluster import M, MiB, eventually, free_bytes, kill_leader, read, same, shoal, write
-from histories import chance, churn, differences, picture
+from histories import chance, churn, differences, picture, rewrite_unnoticed
 from snapshots import listed, refused, sh
 
 A, B = M[:2]
@@ -89,11 +89,12 @@ def the_lines_lead_from_any_snapshot_to_any_other_for_any_user_and_directory():
 
 def each_change_is_one_line_up_to_the_present_and_bad_input_is_refused():
     shutil.copy(shutil.which("shoal"), "shoal")
-    sh(f"cd {A}; mkdir -p dir/sub masked/deep; touch dir/sub/kept gone mode tag masked/deep/old; echo old > data")
+    sh(f"cd {A}; mkdir -p dir/sub masked/deep; touch dir/sub/kept gone mode tag masked/deep/old; seq 9999 > data")
     write(f"{A}/large", os.urandom(16 * MiB))
     shoal("snapshot", "create", A, "first")
     same(changes(B, "--since", "first"), [])
-    sh(f"cd {A}; mv dir there; rm -r gone large masked/deep; chmod 600 mode; setfattr -n user.tag.k -v v tag; echo new > data")
+    sh(f"cd {A}; mv dir there; rm -r gone large masked/deep; chmod 600 mode; setfattr -n user.tag.k -v v tag")
+    rewrite_unnoticed(f"{A}/data", b"new")
     sh(f"cd {A}; touch there/new masked/secret")
     shown = ["created  there/new", "deleted  gone", "deleted  large", "modified data", "modified mode", "modified tag", "moved    dir -> there"]
     hidden = ["created  masked/secret", "deleted  masked/deep", "deleted  masked/deep/old"]
