@@ -13,9 +13,11 @@ mod fork;
 mod import;
 mod joined;
 mod library;
+mod operator;
 mod search;
 mod snapshots;
 mod text;
+mod totals;
 mod wait;
 
 /// For this module alone. The C library's took a fifth of an ingest's time.
@@ -32,9 +34,11 @@ mod _native {
         errors::QueryError,
         import::import_tags,
         library::Library,
+        operator::{check, order},
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
+        totals::du,
     };
 
     #[pymodule_export]

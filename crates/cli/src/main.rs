@@ -11,6 +11,7 @@ mod check;
 mod claim;
 mod compact;
 mod daemon;
+mod du;
 mod fstab;
 mod give_up;
 mod local;
@@ -24,6 +25,7 @@ mod paths;
 mod query;
 mod reach;
 mod run;
+mod scrub;
 mod search;
 mod server;
 mod snapshot;
@@ -33,6 +35,7 @@ mod table;
 mod tag;
 mod tags;
 mod top;
+mod upgrade;
 
 use std::io;
 use std::process::ExitCode;
@@ -64,10 +67,9 @@ struct Cli {
 
 /// The release, and the numbers by which two builds can work together or not.
 fn version() -> &'static str {
-    use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION};
-    let (release, store) = (env!("CARGO_PKG_VERSION"), shoal_format::nbd::option::HELLO & 0xffff);
-    let ring = shoal_ring::VERSION;
-    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, store protocol {store}, ring {ring})").leak()
+    use shoal_format::limits::{FORMAT_VERSION, OLDEST_PROTOCOL, PROTOCOL_VERSION};
+    let (release, ring) = (env!("CARGO_PKG_VERSION"), shoal_ring::VERSION);
+    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, oldest protocol {OLDEST_PROTOCOL}, ring {ring})").leak()
 }
 
 #[derive(Subcommand)]
@@ -93,6 +95,8 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
+    /// Count the files, directories and bytes beneath a directory
+    Du(du::Du),
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -106,14 +110,18 @@ enum Command {
     Top(top::Top),
     /// Merge the tag index into one file now, dropping what deleted tags still take
     Compact(compact::Compact),
-    /// Check a volume that is not in use, changing nothing
+    /// Check a volume, through a mount or while it is stopped
     Check(check::Check),
+    /// Have the leader verify all data and metadata now, in the background
+    Scrub(scrub::Scrub),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
     /// Say which disk is the volume, after a move, a restore or a copy
     Claim(claim::Claim),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
+    /// Turn on what this release adds, once every process runs it
+    Upgrade(upgrade::Upgrade),
     /// Fence a node that is stuck or lost, and hand on its locks
     Evict(change::Evict),
     /// List the files that damaged blocks hold up, and let them go for good
@@ -161,6 +169,7 @@ impl Command {
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Du(du) => du.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Changes(changes) => changes.run(),
             Command::Backup(backup) => backup.run(),
@@ -168,9 +177,11 @@ impl Command {
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),
             Command::Check(check) => check.run(),
+            Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),
+            Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),
             Command::Store(store) => store.run(),

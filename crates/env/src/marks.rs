@@ -127,6 +127,10 @@ pub enum Mark {
     IndexFrozen,
     IndexRebuilt,
     FreeTreeRebuilt,
+    /// The leader counted the inodes, to make the totals exact.
+    Recounted,
+    /// The totals didn't tell how much a directory holds.
+    CountedByWalk,
     SnapshotMade,
     /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
     SnapshotBytesHeld,
@@ -213,6 +217,10 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    BytesScrubbed,
+    /// A page didn't match, and was looked for in a later catalog.
+    ScrubReadAgain,
+    ScrubEnded,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

@@ -39,6 +39,8 @@ pub enum Error {
     PastEnd,
     #[error("not permitted")]
     NotPermitted,
+    #[error("only root may do that (in a container, with CAP_SYS_ADMIN)")]
+    NotAdministrator,
     #[error("permission denied")]
     Denied,
     #[error("a file can't be both a running program and open for writing")]
@@ -47,6 +49,8 @@ pub enum Error {
     Mapped,
     #[error("not supported")]
     Unsupported,
+    #[error("this mount doesn't speak that protocol")]
+    WrongProtocol,
     #[error("invalid argument: {0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -138,11 +142,12 @@ impl Error {
             Error::NoAttribute => libc::ENODATA,
             Error::AttributeTooLarge | Error::BadTag(BadTag::ValueTooLong) => libc::E2BIG,
             Error::PastEnd => libc::ENXIO,
-            Error::NotPermitted => libc::EPERM,
+            Error::NotPermitted | Error::NotAdministrator => libc::EPERM,
             Error::Denied => libc::EACCES,
             Error::TextBusy => libc::ETXTBSY,
             Error::Mapped => libc::EIO,
             Error::Unsupported => libc::EOPNOTSUPP,
+            Error::WrongProtocol => libc::EPROTONOSUPPORT,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,

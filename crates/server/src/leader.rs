@@ -1,6 +1,6 @@
 //! One server's time as the leader: it starts the parts, joins them to one another, and stops them. No part uses it.
 //!
-//! Mutexes nest only in this order: the roster, the locks or the lock servers, the view, and then the allocator or the backlog.
+//! Mutexes nest only in this order: the roster, the peers, the locks or the lock servers, the view, and then the allocator or the backlog.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -29,13 +29,16 @@ use crate::members::{self, Members};
 use crate::merge::{self, Merger};
 use crate::pace::Holds;
 use crate::probes::Probes;
+use crate::scrub::Scrubber;
 use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
 use crate::snapshots::Snapshotter;
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
+use crate::totals::Accountant;
 use crate::upgrade::Upgrader;
+use crate::upgrade::rolling::Peers;
 use crate::view::Publisher;
 use crate::watchdog;
 use crate::workers::hiring::Hiring;
@@ -213,6 +216,19 @@ impl Leader {
             address: address.to_owned(),
             offers: Default::default(),
         });
+        let damaged = published.read().state.features.scrub().unwrap_or_default().damaged;
+        let scrubber = Arc::new(Scrubber {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            backlog: backlog.clone(),
+            merger: merger.clone(),
+            compactor: compactor.clone(),
+            damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone(), damaged)),
+            progress: Default::default(),
+        });
         let reporter = Arc::new(Reporter {
             env: env.clone(),
             settings: settings.clone(),
@@ -226,8 +242,10 @@ impl Leader {
             address: address.to_owned(),
             events,
             probes: Probes::new(env, volume.clone(), settings.heartbeat),
-            damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
+            damaged_data: scrubber.damaged_data.clone(),
+            scrubber,
             workers: workers.clone(),
+            peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
         let spreader = Arc::new(Spreader {
@@ -249,6 +267,17 @@ impl Leader {
             allocator: allocator.clone(),
             members: members.clone(),
             holds: Default::default(),
+        });
+        let accountant = Arc::new(Accountant {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            members: members.clone(),
+            rounds: Default::default(),
         });
         let writer = journal::Writer {
             env: env.clone(),
@@ -278,6 +307,7 @@ impl Leader {
             reporter,
             searches,
             snapshotter,
+            accountant,
             spreader,
             turn_to_declare: Default::default(),
         });
@@ -358,9 +388,11 @@ impl Leader {
             env.start(Lane::Bulk, space::keep_snapshots(settler.clone())),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_schedule()),
             env.start(Lane::Prompt, parts.snapshotter.clone().keep_temporary()),
+            env.start(Lane::Bulk, parts.accountant.clone().keep_exact()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
+            env.start(Lane::Bulk, parts.reporter.scrubber.clone().run()),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.damaged_data.clone().recheck(settings.clone())),
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),

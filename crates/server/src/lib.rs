@@ -11,11 +11,12 @@
 //! | `leader`, `standby` | Start the parts, and stop them |
 //! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
-//! | `status`, `search`, `spread`, `snapshots` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots |
+//! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
+//! | `scrub` | Reads the whole volume, slowly, to find damage |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
-//! | `upgrade` | Brings a volume of an earlier format up to date |
+//! | `upgrade` | Knows each process's release, and brings a volume of an earlier one up to date |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
@@ -35,6 +36,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod scrub;
 mod search;
 mod sessions;
 mod snapshots;
@@ -42,6 +44,7 @@ mod space;
 mod spread;
 mod standby;
 mod status;
+mod totals;
 mod upgrade;
 mod view;
 mod watchdog;
@@ -150,7 +153,7 @@ impl Server {
                 let term = tokio::select! {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside, &mut has_seen_led) => won?,
-                    never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
+                    unfit = workers::helping::help(&self.env, &self.settings, &observer, &address) => return Err(unfit),
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);

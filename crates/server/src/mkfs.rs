@@ -9,6 +9,7 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::journal::JournalPos;
 use shoal_format::key::range;
 use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
+use shoal_format::scrub::Scrub;
 use shoal_format::shard::{MainTree, Shard};
 use shoal_format::state::State;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
@@ -31,6 +32,8 @@ pub async fn mkfs_for(
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
     let mut state = State::new(volume.labels().copied());
+    state.features.set_release(&env.release());
+    state.features.set_scrub(&Scrub { last: Some((env.wall_time(), env.wall_time())), ..Scrub::default() });
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();
@@ -38,6 +41,7 @@ pub async fn mkfs_for(
     let areas = [carve(checkpoint::area_for(SECTOR)), carve(checkpoint::area_for(SECTOR))];
     let mut writer = BlockWriter::new(&volume, Arc::new(Area::new(carve(SECTOR))), Packing::Aligned);
     let root = Inode { uid, gid, ..Inode::new(FileType::Directory, 0o755, env.wall_time()) };
+    state.features.totals_mut().expect("a new volume has them").sums.add_inode(Ino::ROOT, &root);
     let (key, root) = (Key::inode(Ino::ROOT).encode(), root.encode());
     let mut tree = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
     tree.push(&key, Some(&root)).await?;

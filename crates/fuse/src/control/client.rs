@@ -9,11 +9,12 @@ use std::path::Path;
 use bytes::{Buf, Bytes};
 use rustix::fs::{Mode, OFlags};
 use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::status::Status;
 use shoal_format::{Ino, Tag, codec};
 use shoal_node::{Batches, ChangeQuery, Changed, Count, Hit, Once, Pass, Query, Retag};
 
-use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
+use super::{Ask, IN_PROTOCOL, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
 
 /// Any other file system refuses our `ioctl`s, each in its own way.
 pub fn explain_refusal(error: io::Error) -> io::Error {
@@ -25,26 +26,38 @@ pub fn explain_refusal(error: io::Error) -> io::Error {
     }
 }
 
-struct Client {
+pub(super) struct Client {
     dir: File,
     unread: Bytes,
+    protocol: u32,
 }
 
 impl Client {
-    fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
+    pub(super) fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
         Self::ask_at(File::open(mount)?, ask)
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
-        let client = Self { dir, unread: Bytes::new() };
-        let ask = codec::encode(ask);
+        let mut client = Self { dir, unread: Bytes::new(), protocol: 0 };
+        for protocol in PROTOCOLS.rev() {
+            client.protocol = protocol;
+            match client.send(ask) {
+                Err(error) if error.raw_os_error() == Some(libc::EPROTONOSUPPORT) => {}
+                sent => return sent.map(|()| client).map_err(explain_refusal),
+            }
+        }
+        Err(io::Error::other(
+            "the mount runs a release that is too far from this program's; use the same for both",
+        ))
+    }
+
+    fn send(&self, ask: &Ask) -> io::Result<()> {
+        let ask = speaking(self.protocol, || codec::encode(ask));
         if ask.len() > MAX_ASK {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
         }
-        for piece in ask.chunks(PACKET - 2) {
-            client.ioctl(SEND, wrap(piece)).map_err(explain_refusal)?;
-        }
-        Ok(client)
+        let asked = [&[IN_PROTOCOL][..], &self.protocol.to_le_bytes(), &ask].concat();
+        asked.chunks(PACKET - 2).try_for_each(|piece| self.ioctl(SEND, wrap(piece)).map(drop))
     }
 
     fn ioctl(&self, command: u32, mut packet: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -87,11 +100,13 @@ impl Client {
         }))
     }
 
-    fn told(&mut self) -> io::Result<Told> {
+    pub(super) fn told(&mut self) -> io::Result<Told> {
         let (mut len, mut encoded) = ([0; 4], Vec::new());
         self.read_exact(&mut len)?;
         self.take(u32::from_le_bytes(len).into()).read_to_end(&mut encoded)?;
-        match codec::decode(&encoded, "answer from the mount").map_err(io::Error::other)? {
+        match speaking(self.protocol, || codec::decode(&encoded, "answer from the mount"))
+            .map_err(io::Error::other)?
+        {
             Told::Failed { errno, message } => {
                 Err(io::Error::new(io::Error::from_raw_os_error(errno).kind(), message))
             }
@@ -179,6 +194,23 @@ pub fn changes(
     Ok(answers.map(|told| if let Told::Changes(changes) = told? { Ok(changes) } else { Ok(Vec::new()) }))
 }
 
+/// What the caller's `find` would count from `dir`.
+pub fn du(dir: &Path) -> io::Result<shoal_node::ByUser> {
+    match outcome(dir, &Ask::Du)? {
+        Some(Told::Amounts(by_user)) => Ok(by_user),
+        _ => Err(io::Error::other("the mount gave no totals")),
+    }
+}
+
+/// Waits for work that has one answer at most.
+fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
+    let dir = rustix::fs::open(dir, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    Client::ask_at(dir.into(), ask)?
+        .into_answers()
+        .find(|told| !matches!(told, Ok(Told::Working)))
+        .transpose()
+}
+
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.
 /// There is one of `retags` for all paths, or one for each.
 ///
@@ -214,10 +246,14 @@ pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<b
     Ok(done)
 }
 
-/// The leader's account of the cluster that `mount` belongs to.
+/// The leader's account of the cluster that `mount` belongs to. It has only the paths that [`paths_of`] gives.
 pub fn status(mount: &Path) -> io::Result<Status> {
-    match Client::ask(mount, &Ask::Status)?.told()? {
-        Told::Status(status) => Ok(*status),
-        _ => Err(io::Error::other("the mount gave no status")),
-    }
+    let Told::Status(mut status) = Client::ask(mount, &Ask::Status)?.told()? else {
+        return Err(io::Error::other("the mount gave no status"));
+    };
+    let damaged = status.damage.iter().filter(|it| it.is_of_data()).flat_map(|it| &it.inodes);
+    // Other damage may hide them, and must not hide the status.
+    let hits = paths_of(mount, damaged.map(|(ino, _)| *ino))?.flatten().flatten();
+    status.damaged_paths = hits.map(|hit| shoal_format::path_text(&hit.path)).collect();
+    Ok(*status)
 }

@@ -33,6 +33,7 @@ mod programs;
 mod pruning;
 mod returning_blocks;
 mod rings;
+mod scrubs;
 mod searches;
 mod seeds;
 mod sizes;
@@ -42,6 +43,7 @@ mod spread;
 mod stores;
 mod streams;
 mod takeovers;
+mod upgrades;
 mod walks;
 mod witnesses;
 
