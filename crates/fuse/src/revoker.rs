@@ -322,6 +322,15 @@ impl OuterCache for Revoker {
         OptionFuture::from(mounted.map(async |mounted| mounted.collect_all().await)).map(drop).boxed()
     }
 
+    fn may_get_late_bytes(&self, ino: Ino) -> bool {
+        self.mounted.get().and_then(Weak::upgrade).is_some_and(|it| it.pins.may_get_late_bytes(ino))
+    }
+
+    fn merge_late_bytes(&self, ino: Ino, bytes: Range<u64>) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(|it| it.pins.clone().settle_for_writer(ino, bytes))).map(drop).boxed()
+    }
+
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         let (env, setters) = (self.env.clone(), self.setters.clone());
         let mounted = self.mounted.get().and_then(Weak::upgrade);
@@ -360,7 +369,6 @@ impl OuterCache for Revoker {
 /// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.
 pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Result<()> {
     const NOTIFY_INVAL_INODE: u32 = 2;
-    // This is called from a signal's handler too, and so mustn't allocate.
     let mut notice = [0; 40];
     let mut rest = &mut notice[..];
     [40, NOTIFY_INVAL_INODE].into_iter().for_each(|half| rest.put_u32_ne(half));

@@ -158,11 +158,12 @@ scenarios! {
     }
     loans {
         a_new_file_shows_each_change_at_once: "--nodes 2 --servers 1",
-        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1",
+        a_lent_directory_shows_each_change_at_once: "--nodes 2 --servers 1 --set commit_interval=1h",
         a_lent_directory_shows_a_change_that_its_kernel_does_not_make: "--nodes 2 --servers 1",
-        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1",
+        a_loan_runs_out_before_a_stopped_nodes_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
         a_starved_caller_keeps_no_attributes_of_a_file_that_was_new: "--nodes 2 --servers 1",
-        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1",
+        the_kernel_keeps_no_attributes_that_another_node_could_change: "--nodes 2 --servers 1 --set commit_interval=1h --set lease=1h",
+        two_lookups_in_a_lent_directory_do_not_pass_for_a_rename: "--nodes 2 --servers 1 --set commit_interval=1h",
     }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
@@ -189,6 +190,9 @@ scenarios! {
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
         only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
         a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
+        late_bytes_undo_no_call_of_another_nodes_that_puts_the_old_ones_back: "--nodes 2 --servers 1 --set lease=5s",
+        a_write_that_could_not_wait_for_late_bytes_stays_and_their_sync_fails: "--nodes 2 --servers 1 --set lease=2s",
+        writers_of_a_file_that_nobody_maps_ask_nobody: "--nodes 2 --servers 1",
         asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
         one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
         two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",
