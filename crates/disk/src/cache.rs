@@ -1,7 +1,7 @@
 //! The cache of metadata blocks. It is keyed by pointer, checksum included, so it is never stale and
 //! never invalidated.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -9,7 +9,13 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use shoal_format::Ptr;
 
-pub type BlockCache = Cache<Ptr, Bytes, BySize, FixedState>;
+use crate::Pins;
+
+pub struct BlockCache {
+    pub recent: Cache<Ptr, Bytes, BySize, FixedState>,
+    /// Few processes have any.
+    pub pins: OnceLock<Arc<Pins>>,
+}
 
 /// Whether a block that is read or written is worth keeping in memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,5 +44,6 @@ pub fn new_cache(bytes: u64) -> Arc<BlockCache> {
     // what was read ahead is gone before its turn.
     options.hot_allocation(0.5);
     let options = options.build().expect("both capacities are set");
-    Arc::new(Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default()))
+    let recent = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
+    Arc::new(BlockCache { recent, pins: OnceLock::new() })
 }

@@ -9,6 +9,7 @@ mod label;
 mod meter;
 mod nbd;
 pub mod notes;
+mod pins;
 mod rbd;
 pub mod recover;
 mod volume;
@@ -29,11 +30,21 @@ pub use error::{Error, Result};
 pub use label::{read_label, read_label_with_format, read_signpost};
 pub use meter::Meter;
 pub use nbd::device_over;
+pub use pins::{Pin, Pins};
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
-pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};
+pub use writer::{Area, BlockWriter, Copies, Packing, Placed, Space, Writes};
+
+/// What the first disk knows of the journal at one moment.
+#[derive(Debug, Clone, Copy)]
+pub struct Told {
+    pub term: Term,
+    /// The furthest that it has been [told](Disk::tell) of. It may have forgotten what it was told before this start.
+    pub written: Option<Written>,
+    pub boot_id: u64,
+}
 
 /// A disk that isn't open yet: a way to reach it.
 #[async_trait]
@@ -169,6 +180,11 @@ pub trait Disk: Send + Sync {
     async fn tell(&self, written: Written) -> Result<()> {
         self.hear(written);
         Ok(())
+    }
+
+    /// As of some moment during the call. `None`, at once, from a disk that can't say.
+    async fn told(&self) -> Result<Option<Told>> {
+        Ok(None)
     }
 
     /// For a new leader, before it writes: false if anybody has heard of more of the journal than it has found.

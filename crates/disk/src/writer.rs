@@ -140,6 +140,9 @@ pub enum Placed {
     },
 }
 
+/// Blocks as they are stored.
+pub type Copies = Arc<Mutex<Vec<(Ptr, Bytes)>>>;
+
 pub struct BlockWriter {
     volume: Volume,
     space: Arc<dyn Space>,
@@ -149,6 +152,7 @@ pub struct BlockWriter {
     buffer: Vec<u8>,
     writes: Writes,
     used: ExtentSet,
+    copies: Option<Copies>,
 }
 
 impl BlockWriter {
@@ -161,7 +165,14 @@ impl BlockWriter {
             buffer: Vec::new(),
             writes: Writes::new(volume),
             used: ExtentSet::default(),
+            copies: None,
         }
+    }
+
+    /// It also adds each block to `copies`, if there are any.
+    #[must_use]
+    pub fn copying_to(self, copies: Option<Copies>) -> Self {
+        Self { copies, ..self }
     }
 
     pub fn volume(&self) -> &Volume {
@@ -234,6 +245,9 @@ impl BlockWriter {
         }
         if caching == Caching::Keep {
             self.volume.remember(ptr, contents);
+        }
+        if let Some(copies) = &self.copies {
+            copies.lock().push((ptr, packed.stored.into()));
         }
         Ok(ptr)
     }

@@ -149,6 +149,8 @@ pub enum Mark {
     SearchCalledApart,
     /// A standby did, from its copy of the leader's state.
     SearchAnsweredByStandby,
+    /// It had to ask the leader whether that copy was up to date, since the first store didn't tell.
+    SearchWaitedForLeader,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,

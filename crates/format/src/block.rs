@@ -97,6 +97,12 @@ impl Ptr {
         (self.front > 0).then_some(usize::from(self.front) * FRONT_UNIT)
     }
 
+    /// What its front is cached under. No block has that pointer.
+    #[must_use]
+    pub fn to_front(self) -> Self {
+        Self { len: 0, ..self }
+    }
+
     /// The sectors that the block lies in. In a run or a segment, its neighbours may share them.
     pub fn extent(self) -> Extent {
         Extent::covering(self.addr, self.len.into())

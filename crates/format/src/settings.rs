@@ -120,11 +120,11 @@ settings! {
     /// A node has the leader find up to this many of the first matches of exact tags, which saves it several round
     /// trips. More than the default is no more. 0: never.
     search_leader_matches: u64 = KIB,
-    /// Above this many searches a second, the leader has the standbys answer them. That costs a search one or two
-    /// more round trips. One more standby answers for each as many again. 0: always, and all of them.
+    /// Above this many searches a second, the leader has the standbys answer them. Each then keeps up to three times
+    /// `server_cache_bytes` of pages in memory. One more standby answers for each as many again. 0: always, and all of them.
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
-    leader_commits_per_s: u64 = 100,
+    leader_commits_per_s: u64 = 20,
     /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
     /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
     ///

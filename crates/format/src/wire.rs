@@ -491,6 +491,8 @@ pub enum Call {
     LongItems { done: Vec<Key> },
     /// [`Reply::SnapshotList`].
     ManageSnapshots(snapshot::Request),
+    /// For a standby's cache: blocks that a commit is writing, or their fronts. [`Reply::Done`].
+    Cache(Vec<(Ptr, Bytes)>),
 }
 
 impl Call {
@@ -519,6 +521,8 @@ pub struct Matching {
     pub most: usize,
     /// Whether their inodes will be read.
     pub trails: bool,
+    /// If outlines will do for that: the directory that is searched, and any further ones whose outlines are needed.
+    pub outlines: Option<(Ino, Vec<Ino>)>,
 }
 
 impl Matching {
@@ -540,8 +544,8 @@ impl Matching {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Matched {
-    /// The leader hasn't made sure that it still leads. The node must, by asking the disk.
-    pub term: Term,
+    /// Unless the server has made sure that this term is the latest. The node then must, by asking the disk.
+    pub unconfirmed: Option<Term>,
     /// In order.
     pub inos: Vec<Ino>,
     /// No other match is at or below this. `None` if there is no other at all.
@@ -549,6 +553,8 @@ pub struct Matched {
     pub view: View,
     /// To each of their inodes in that view, or to none.
     pub trails: Vec<Trail>,
+    /// In place of the trails: the outline of each that exists, and those of any directories above them.
+    pub outlines: Vec<(Ino, Option<Bytes>)>,
     pub cost: Cost,
 }
 

@@ -205,10 +205,12 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let Frozen { changes, counter, sizes, mut touches, main, log, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
-    let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
+    let copies = core.search_connections.copies();
+    let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight).copying_to(copies.clone());
     let mut writes = Writes::new(volume);
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
+    core.search_connections.hand_over(copies, run.as_deref());
     meanwhile_send(core, &life, writes.flush()).await?;
 
     let commit = Commit {

@@ -41,7 +41,8 @@ pub async fn get_in_leaves(
     leaves: Vec<(Ptr, &[Vec<u8>])>,
     detail: Detail,
 ) -> Result<Vec<Option<Option<Bytes>>>> {
-    let is_digested = |leaf: Ptr| detail == Detail::Outline && leaf.front > 0;
+    let is_digested =
+        |leaf: Ptr| detail == Detail::Outline && leaf.front > 0 && volume.cached(leaf).is_none();
     // Neighbours are read together. Each group is decoded and dropped as it arrives, so that hundreds
     // of scattered leaves pass through a little warm memory instead of megabytes of cold.
     let is_next = |a: Ptr, b: Ptr| a.extent().end() == b.addr && !is_digested(a) && !is_digested(b);

@@ -264,6 +264,11 @@ impl Disk for NbdDisk {
         self.ask(Control::Wrote(written)).await.map(drop)
     }
 
+    async fn told(&self) -> Result<Option<crate::Told>> {
+        let Answer { lead, written, progress, .. } = self.ask(Control::Lead).await?;
+        Ok(Some(crate::Told { term: lead.term, written, boot_id: progress.boot_id }))
+    }
+
     async fn take_journal(&self, found: Written) -> Result<bool> {
         Ok(self.ask(Control::TakeJournal(found)).await?.yes)
     }

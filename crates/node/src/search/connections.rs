@@ -11,9 +11,10 @@ use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Volume};
+use shoal_disk::{Access, Copies, Volume};
 use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
+use shoal_format::record::Run;
 use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
 use tracing::debug;
 
@@ -22,6 +23,8 @@ use crate::state::Core;
 
 /// After a standby has failed us, we stay with the leader for so many leases.
 const SHUNNING: u32 = 8;
+/// More of one commit would hold up our own searches.
+const MAX_HANDED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Connections {
@@ -36,6 +39,9 @@ struct Leader {
     outbox: Option<Outbox>,
     /// A search has had to do without.
     is_wanted: bool,
+    is_standby: bool,
+    /// For the blocks that it was last given.
+    handed_over: Option<oneshot::Receiver<Reply>>,
     last_id: u64,
     calls: BTreeMap<u64, oneshot::Sender<Reply>>,
 }
@@ -50,6 +56,34 @@ impl Drop for Connected<'_> {
 }
 
 impl Connections {
+    pub fn is_to_standby(&self) -> bool {
+        self.leader.lock().is_standby
+    }
+
+    /// Where a commit is to put copies of its blocks, if a standby has a use for them.
+    pub fn copies(&self) -> Option<Copies> {
+        let mut leader = self.leader.lock();
+        // One that has stopped reading must not make them pile up.
+        let is_behind =
+            leader.handed_over.as_mut().is_some_and(|answer| matches!(answer.try_recv(), Ok(None)));
+        (leader.is_standby && !is_behind).then(Copies::default)
+    }
+
+    /// Gives the standby what searches need of a commit: its chunk, and its run's root and digests. Every search would
+    /// otherwise wait for the store that has the chunk, however slow that is. Nobody waits for this.
+    pub fn hand_over(&self, copies: Option<Copies>, run: Option<&Run>) {
+        let Some(copies) = copies else { return };
+        let needed = std::mem::take(&mut *copies.lock()).into_iter().filter_map(|(ptr, stored)| {
+            let is_below_root = run.is_some_and(|run| ptr != run.root && run.space.contains(ptr.extent()));
+            Some((ptr, if is_below_root { stored.slice(..ptr.front_len()?) } else { stored }))
+        });
+        let blocks = Vec::from_iter(needed);
+        if (1..=MAX_HANDED_BYTES).contains(&blocks.iter().map(|(_, stored)| stored.len()).sum()) {
+            let answer = send(self, &Call::Cache(blocks));
+            self.leader.lock().handed_over = answer;
+        }
+    }
+
     fn hang_up(&self) {
         let mut leader = self.leader.lock();
         *leader = Leader { last_id: leader.last_id, ..Leader::default() };
@@ -121,11 +155,11 @@ pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Inf
         // After a failover all nodes connect at once, and their sessions should come first.
         let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
         let _ = env.timeout(pause, connections.changed.when(|| connections.leader.lock().is_wanted)).await;
-        let mut ended = connect(core, address, who, stays_until).await;
+        let mut ended = connect(core, (address, false), who, stays_until).await;
         if ended.is_ok() {
             while let Ok(standby) = &ended {
                 // Two standbys may disagree for a moment, and send us to and fro.
-                ended = connect(core, standby, who, env.now() + settings.heartbeat).await;
+                ended = connect(core, (standby, true), who, env.now() + settings.heartbeat).await;
             }
             stays_until = env.now() + settings.lease * SHUNNING;
         }
@@ -135,7 +169,12 @@ pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Inf
 }
 
 /// Ends well if we are sent to another address, which we heed only after `stays_until`.
-async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Instant) -> io::Result<String> {
+async fn connect(
+    core: &Core,
+    (address, is_standby): (&str, bool),
+    who: Incarnation,
+    stays_until: Instant,
+) -> io::Result<String> {
     let (env, connections) = (&core.env, &core.search_connections);
     let dialling = async {
         let stream = env.secure(env.connect(address).await?, Side::Client).await?;
@@ -152,7 +191,10 @@ async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Inst
         Ok((reader, outbox, writing))
     };
     let (mut reader, outbox, writing) = env.timeout(core.settings.lease, dialling).await??;
-    connections.leader.lock().outbox = Some(outbox);
+    {
+        let leader = &mut *connections.leader.lock();
+        (leader.outbox, leader.is_standby) = (Some(outbox), is_standby);
+    }
     let _connected = Connected(connections);
 
     let reading = async {

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use shoal_disk::{Meter, Volume};
-use shoal_format::wire::{Call, Cost, Reply, View};
+use shoal_env::Mark;
+use shoal_format::wire::{Call, Cost, Matched, Matching, Reply, View};
 use shoal_format::{KeyRange, Term, codec};
 use shoal_tree::Layers;
 
@@ -67,9 +70,24 @@ impl Metered {
     }
 
     /// The term of the latest leader, as of some moment after the call.
-    pub async fn term(&self) -> Result<Term> {
+    async fn term(&self) -> Result<Term> {
         let cost = |_: &_| Cost { messages: 2, ..Cost::ROUND_TRIP };
         Ok(self.meter.count(self.volume.arbiter().lead(), cost).await?.term)
+    }
+
+    /// Makes a [`Call::Match`]. Matches from a deposed leader count as none: its successor may have acknowledged commits
+    /// before this search began.
+    pub async fn first_matches(&self, asked: Matching) -> Result<Reply> {
+        // A standby mostly makes sure of that itself.
+        let early = OptionFuture::from((!self.search_connections.is_to_standby()).then(|| self.term()));
+        let (reply, early) = futures::try_join!(self.call(Call::Match(asked)), early.map(Option::transpose))?;
+        let Reply::Matched(Matched { unconfirmed: Some(term), .. }) = reply else { return Ok(reply) };
+        let latest = if let Some(latest) = early { latest } else { self.term().await? };
+        if term < latest {
+            self.env.mark(Mark::SearchMatchedByDeposed);
+            return Ok(Reply::Done);
+        }
+        Ok(reply)
     }
 
     pub fn cost(&self) -> Cost {

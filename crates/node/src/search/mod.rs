@@ -5,7 +5,7 @@
 //! goes on after the last inode that it has dealt with. Results come in inode order, so that neither
 //! repeats nor skips one. That no path is repeated takes more (`once`).
 //!
-//! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
+//! For exact tags a server finds the first batch, with the inodes or the leaves that hold them. Most searches end there.
 //!
 //! A caller decides how much work a search is. So none of that is done under the node's mutex, and all in the caller's task
 //! but for an exact search's first hits.
@@ -35,7 +35,7 @@ use shoal_disk::Error::Mismatch;
 use shoal_env::{Instant, Mark};
 use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::MAX_QUERY_TAGS;
-use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
+use shoal_format::wire::{Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
@@ -356,33 +356,26 @@ impl Search {
         let Some(tags) = self.plan.plain_tags() else { return Ok(false) };
         let most = self.batch.min(Matching::MOST).min(self.core.settings.search_leader_matches as usize);
         let (core, sifter) = (&self.core, self.sifter());
-        let asked = Matching {
-            tags,
-            after: self.after,
-            most,
-            trails: sifter.reads_inodes() && self.query.caller.covered.is_empty(),
-        };
+        let trails = sifter.reads_inodes() && self.query.caller.covered.is_empty();
+        let mut asked = Matching { tags, after: self.after, most, trails, outlines: None };
         if !asked.is_sound() {
             return Ok(false);
         }
-        let mut overlay = core.with(|state| core.own.overlay(state))?;
-        if asked.trails && matches!(overlay, Overlay::Impossible) {
+        let (overlay, parents) = core.with(|state| (core.own.overlay(state), own::parents(state, &asked)));
+        asked.outlines = (trails && sifter.trial.is_none()).then_some((sifter.top, parents));
+        let mut overlay = overlay?;
+        if trails && matches!(overlay, Overlay::Impossible) {
             core.own.commit(core).await?;
             overlay = Overlay::Needless;
         }
-        let (reply, latest) = futures::try_join!(core.call(Call::Match(asked)), core.term())?;
-        let Matched { inos, progress, view, trails, .. } = match reply {
-            // Its successor may have acknowledged commits before this search began.
-            Reply::Matched(matched) if matched.term < latest => {
-                core.env.mark(Mark::SearchMatchedByDeposed);
-                return Ok(false);
-            }
+        let Matched { inos, progress, view, trails, outlines, .. } = match core.first_matches(asked).await? {
             Reply::Matched(matched) if matched.inos.len() <= most => matched,
             Reply::Done => return Ok(false),
             Reply::Busy => return Err(Error::Retry),
             _ => return Err(Error::unexpected()),
         };
-        let (all, sifted) = sifter.sift_from(HeadStart { overlay, view, trails }, core, &inos).await?;
+        let (all, sifted) =
+            sifter.sift_from(HeadStart { overlay, view, trails, outlines }, core, &inos).await?;
         self.advance(all, &inos, sifted, progress);
         Ok(true)
     }

@@ -4,6 +4,7 @@
 //! their locks, which is until they are committed or the lease ends. In any doubt the search has them committed instead,
 //! and from then on lays nothing over anything.
 
+use shoal_format::inode::Head;
 use shoal_format::tag::Change;
 use shoal_format::wire::Matching;
 use shoal_format::{Incarnation, Ino, Key, Tag};
@@ -17,6 +18,10 @@ use crate::state::State;
 /// The most of our changes that are copied under the node's mutex. More are committed instead.
 const MAX_TAGS: usize = Matching::MAX_OVERRIDES;
 const MAX_INODES: usize = 4 << 10;
+/// Comparing a change with more tags than this would cost more than copying it.
+const MAX_PICKED: usize = 8;
+/// The most files whose directories are asked for along with the matches, and the most levels that are climbed for each.
+const MAX_PARENTS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Own {
@@ -75,14 +80,21 @@ impl Own {
         core.sync().await
     }
 
-    /// Our changes to tags, oldest first. They are true as of now, which is a moment within the search.
-    pub async fn tags(self, core: &Metered) -> Result<Vec<(Tag, Ino, Change)>> {
+    /// Our changes to tags, oldest first: to all, or at least to those that are `wanted`. They are true as of now, which is a
+    /// moment within the search.
+    pub async fn tags(self, core: &Metered, wanted: Option<&[&Tag]>) -> Result<Vec<(Tag, Ino, Change)>> {
+        let wanted = wanted.filter(|wanted| wanted.len() <= MAX_PICKED);
+        let is_wanted =
+            |tag: &Tag| wanted.is_none_or(|wanted| wanted.contains(&tag)) || *tag == Tag::NAMELESS;
         let copied = core.with(|state| {
-            let sets = || state.items.uncommitted().map(|changes| &changes.tags);
-            match sets().map(Vec::len).sum() {
+            if self.is_committed(state) {
+                return Some(Vec::new());
+            }
+            let all = state.items.uncommitted().flat_map(|changes| &changes.tags);
+            let picked = Vec::from_iter(all.filter(|(tag, ..)| is_wanted(tag)).take(MAX_TAGS + 1));
+            match picked.len() {
                 0 => Some(Vec::new()),
-                _ if self.is_committed(state) => Some(Vec::new()),
-                1..=MAX_TAGS => Standing::of(state).map(|_| sets().flatten().cloned().collect()),
+                1..=MAX_TAGS => Standing::of(state).map(|_| picked.into_iter().cloned().collect()),
                 _ => None,
             }
         });
@@ -105,6 +117,15 @@ impl Own {
 
 fn reshapes(state: &State) -> bool {
     state.items.uncommitted().any(|changes| changes.reshapes)
+}
+
+/// The committed directories above the files that match by our own changes alone. It only saves asking for them later.
+pub fn parents(state: &State, asked: &Matching) -> Vec<Ino> {
+    let has_all = |ino: &Ino| asked.tags.iter().all(|(_, own)| own.binary_search(&(*ino, true)).is_ok());
+    let parent =
+        |ino: &Ino| Some(Head::decode(state.items.changed(&Key::inode(*ino))?.as_deref()?).ok()?.parent);
+    let files = asked.tags[0].1.iter().map(|(ino, _)| *ino).filter(has_all).take(MAX_PARENTS);
+    files.filter_map(|file| std::iter::successors(parent(&file), parent).take(MAX_PARENTS).last()).collect()
 }
 
 /// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.

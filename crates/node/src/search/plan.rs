@@ -67,7 +67,13 @@ impl Plan {
         if self.has_overrides {
             return Ok(());
         }
-        let (changes, mut all) = (core.own.tags(core).await?, Vec::new());
+        let exact = self
+            .whole
+            .conditions()
+            .into_iter()
+            .map(|(it, _)| if let Condition::Exact(tag) = it { Some(tag) } else { None });
+        let exact: Option<Vec<_>> = exact.collect();
+        let (changes, mut all) = (core.own.tags(core, exact.as_deref()).await?, Vec::new());
         for (condition, _) in self.whole.conditions() {
             all.push(overrides(&changes, condition));
             if changes.len() > TURN {

@@ -3,6 +3,7 @@
 //! What this node has changed but not committed is [laid over](super::own) the view that [`paths`](super::paths) reads.
 //! If that view ends meanwhile, or its pages are reused, the hits so far are kept and the rest are read in a newer one.
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
@@ -96,7 +97,9 @@ impl<'a> Sifter<'a> {
         assert!(inos.len() <= BATCH);
         // Taken only now, so that it is no older than any commit of ours that the view has.
         let inodes = match start.overlay {
-            _ if start.trails.is_empty() || !self.caller.covered.is_empty() => None,
+            _ if start.trails.is_empty() && start.outlines.is_empty() || !self.caller.covered.is_empty() => {
+                None
+            }
             Overlay::Needless => Some(Inodes::default()),
             Overlay::Possible(standing) => {
                 core.with(
@@ -109,6 +112,7 @@ impl<'a> Sifter<'a> {
             let mut batch = Batch::new(core, self, inodes);
             let resolving = async {
                 batch.follow(start.view, inos, start.trails).await?;
+                batch.take_outlines(start.outlines)?;
                 batch.resolve(inos).await
             };
             match resolving.await {
@@ -243,4 +247,5 @@ pub struct HeadStart {
     pub overlay: Overlay,
     pub view: View,
     pub trails: Vec<Trail>,
+    pub outlines: Vec<(Ino, Option<Bytes>)>,
 }

@@ -8,6 +8,7 @@ use shoal_disk::witness::Witness;
 use shoal_disk::{Result, Volume, Writes, Written};
 use shoal_env::{Env, Mark};
 use shoal_format::ExtentSet;
+use shoal_format::follow::Proposal;
 use shoal_format::journal::{self, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::Record;
@@ -48,6 +49,8 @@ pub async fn write_batches(
             // The batch depends on that write too, and so is sealed anew.
             horizon = move_horizon(volume, end).await?;
         };
+        let (records, boot_id) = (Arc::<[Record]>::from(records), volume.arbiter().history());
+        publisher.propose(Proposal { place: pos..end, records: records.clone(), boot_id });
         let pieces =
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
@@ -61,6 +64,7 @@ pub async fn write_batches(
         // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
         let receipt = needs_receipt.then(|| write_receipt(volume, &notes, end));
         // And damage may take that too, so the store and this server's machine remember.
+        // Searches rely on the store's being told before anybody else is: see `search::freshness`.
         let written = Written::new(volume.id(), term, end);
         volume.arbiter().hear(written);
         let witnessing = witness.as_ref().map(|witness| witness.note(&**volume.arbiter()));

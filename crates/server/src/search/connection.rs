@@ -43,12 +43,10 @@ async fn answer_all(
     });
     let answering = messages.try_for_each_concurrent(MAX_CALLS, |message| async move {
         let ToServer::Call { id, call } = message else { return Err(io::Error::other("not a search")) };
+        let is_for_search = call.is_for_search();
         let reply = super::answer(searches, place, Some(who), call).await?;
-        env.mark(if let Role::Leader(_) = role {
-            Mark::SearchCalledApart
-        } else {
-            Mark::SearchAnsweredByStandby
-        });
+        let mark = if searches.is_leader() { Mark::SearchCalledApart } else { Mark::SearchAnsweredByStandby };
+        env.marks().add(mark, is_for_search.into());
         outbox.queue(&ToNode::Reply { id, reply });
         outbox.write_here();
         Ok(())

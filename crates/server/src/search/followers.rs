@@ -1,6 +1,6 @@
 //! The leader's end of the standbys that [follow](super::following) it: when they are needed, and who searches where.
 //!
-//! While searches and commits are few the standbys rest, since the leader answers a round trip sooner. A leader that takes
+//! While searches and commits are few the standbys rest, and hold nothing in memory. A leader that takes
 //! many commits has queues on its link, which a search there would meet at each of its calls and reads.
 //!
 //! Only as many standbys answer as the rate needs. Each of those reads every new chunk, and is spared merges, whose bursts
@@ -14,8 +14,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use parking_lot::Mutex;
 use shoal_env::{FrameReader, Instant, Lane, Outbox, Signal};
-use shoal_format::follow::{CatchUp, Update};
-use shoal_format::record::Record;
+use shoal_format::follow::{CatchUp, Changes, Proposal, Update};
 use shoal_format::{CommitNo, Incarnation};
 
 use super::directories::Noted;
@@ -42,7 +41,7 @@ struct Demand {
     /// How many standbys are to answer, and until when it stays so many though fewer would do.
     wanted: usize,
     wanted_until: Instant,
-    /// As the second began, and whether there were many in the one before.
+    /// As the second began, and whether there have been many in it or in the one before.
     last_commit: CommitNo,
     is_busy: bool,
 }
@@ -65,6 +64,7 @@ impl Followers {
                 && now < demand.second_ends + Duration::from_secs(1);
             (demand.second_ends, demand.searches) = (now + Duration::from_secs(1), 0);
         }
+        demand.is_busy |= last_commit.0.saturating_sub(demand.last_commit.0) >= settings.leader_commits_per_s;
         demand.searches = demand.searches.saturating_add(searches);
         let mut wanted = 0;
         if demand.searches >= settings.leader_searches_per_s || demand.is_busy && searches > 0 {
@@ -149,27 +149,48 @@ async fn answer_all(
     let Searches { env, settings, role: Role::Leader(followers), .. } = &*searches else {
         unreachable!("only the leader greets a follower")
     };
-    let (entry, mut copy) = (Entry(followers, env.random()), None);
+    let (entry, mut copy) = (Entry(followers, env.random()), None::<Replica>);
+    let send = |update: Update| {
+        outbox.queue(&update);
+        outbox.write_here();
+    };
     loop {
-        let CatchUp { has_state, searches: count } = env.timeout(settings.lease, reader.read()).await??;
+        let is_chosen = followers.chosen().iter().any(|(chosen, _)| *chosen == address);
+        let pushing = async {
+            while let Some(replica) = copy.as_mut().filter(|_| is_chosen) {
+                replica.unsent.extend(replica.batches.next().await);
+                match replica.changes(&searches, followers.chosen(), false) {
+                    Some(changes) => send(changes),
+                    None => copy = None,
+                }
+            }
+            std::future::pending().await
+        };
+        let CatchUp { has_state, searches: count } = tokio::select! {
+            biased;
+            question = env.timeout(settings.lease, reader.read()) => question??,
+            never = pushing => never,
+        };
         followers.count(&searches, count);
         let is_needed = env.now() < followers.demand.lock().is_high_until;
         let update = match copy.take().filter(|_| has_state) {
             None if is_needed && !has_state => Some(Replica::begin(&searches)),
-            Some(copy) if is_needed => Replica::update(copy, &searches, followers.chosen()),
+            Some(mut copy) if is_needed => {
+                copy.changes(&searches, followers.chosen(), true).map(|it| (copy, it))
+            }
             _ => None,
         };
         entry.set(&address, has_state && update.is_some());
         let (kept, update) = update.unzip();
         copy = kept;
-        outbox.queue(&update.unwrap_or(Update::Rest));
-        outbox.write_here();
+        send(update.unwrap_or(Update::Rest));
     }
 }
 
 /// What a follower that has the state has yet to be told.
 struct Replica {
-    batches: Subscription<Arc<[Record]>>,
+    unsent: Vec<Proposal>,
+    batches: Subscription<Proposal>,
     directories: Subscription<Noted>,
 }
 
@@ -177,19 +198,26 @@ impl Replica {
     fn begin(searches: &Searches) -> (Self, Update) {
         let (directories, directories_after) = searches.directories.subscribe();
         let published = searches.published.read();
-        let (batches, state) = (published.batches.subscribe(), Box::new(published.state.clone()));
-        (Self { batches, directories }, Update::Whole { term: searches.term, state, directories_after })
+        let (unsent, batches) = (published.proposed.clone().into(), published.proposals.subscribe());
+        let (state, last_batch) =
+            (Box::new(published.state.clone()), published.last_batch..published.journal_end);
+        (
+            Self { unsent, batches, directories },
+            Update::Whole { term: searches.term, state, last_batch, directories_after },
+        )
     }
 
     /// `None` if it has fallen too far behind.
-    fn update(mut self, searches: &Searches, chosen: Vec<(String, bool)>) -> Option<(Self, Update)> {
-        // Under the lock, so that whatever anybody may have been told is among them.
-        let published = searches.published.read();
-        let batches = self.batches.drain()?;
-        let last_batch = published.last_batch..published.journal_end;
-        drop(published);
-        // Afterwards, since a commit's changes to directories are noted before it is published.
+    fn changes(
+        &mut self,
+        searches: &Searches,
+        chosen: Vec<(String, bool)>,
+        is_answer: bool,
+    ) -> Option<Update> {
+        // In this order, since a commit's changes to directories are noted before it is proposed, and that before it is published.
+        let published = searches.published.read().journal_end;
+        let batches = [std::mem::take(&mut self.unsent), self.batches.drain()?].concat();
         let directories = self.directories.drain()?;
-        Some((self, Update::Changes { directories, batches, last_batch, chosen }))
+        Some(Update::Changes(Changes { directories, batches, published, is_answer, chosen }))
     }
 }

@@ -1,7 +1,6 @@
 //! A standby's part in searches: it keeps a copy of the leader's state while the leader wants it to, and answers from that.
 //!
-//! Invariant: before it gives a search a new view, it has asked the leader for all changes, and asked *after* the search
-//! did. So its answer is one that the leader could have given. One question serves all who are waiting.
+//! Before it gives a search a new view, it makes sure that the copy is [fresh](super::freshness).
 //!
 //! Any trouble drops the copy and ends the nodes' connections. They go back to the leader.
 
@@ -12,26 +11,21 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_disk::recover::HeadStart;
-use shoal_disk::{Access, Meter, Volume};
+use shoal_disk::{Access, Volume};
 use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
-use shoal_format::follow::{CatchUp, Update};
+use shoal_format::follow::{CatchUp, Changes, Update};
 use shoal_format::journal::JournalPos;
-use shoal_format::wire::{Cost, Greeting, Invitation, Purpose};
+use shoal_format::record::Record;
+use shoal_format::wire::{Greeting, Invitation, Purpose};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::{debug, info};
 
 use super::followers::standby_for;
+use super::freshness::Freshness;
+use super::resident::{self, Resident};
 use super::{Role, SearchThreads, Searches};
 use crate::duty::Duty;
 use crate::view::{Publisher, Reader};
-
-/// The questions to the leader, by number.
-#[derive(Default)]
-pub struct Freshness {
-    questions: Mutex<Questions>,
-    wanted: Signal,
-    answered: Signal,
-}
 
 /// Which standbys the leader has chosen to answer searches, as of its last word.
 #[derive(Default)]
@@ -48,34 +42,18 @@ impl Colleagues {
         self.changed.until(other).await
     }
 
-    fn hear(&self, chosen: Vec<(String, bool)>) {
-        if *self.chosen.lock() != chosen {
+    fn is_chosen(&self) -> bool {
+        self.chosen.lock().iter().any(|(address, _)| *address == self.own_address)
+    }
+
+    /// Says whether that is news.
+    fn hear(&self, chosen: Vec<(String, bool)>) -> bool {
+        let is_news = *self.chosen.lock() != chosen;
+        if is_news {
             *self.chosen.lock() = chosen;
             self.changed.raise();
         }
-    }
-}
-
-#[derive(Default)]
-struct Questions {
-    wanted: u64,
-    asked: u64,
-    answered: u64,
-    searches: u64,
-}
-
-impl Freshness {
-    /// Returns once the copy has all that the leader had published at the call.
-    pub async fn catch_up(&self, searches: u64, meter: &Meter) {
-        let (wanted, round_trips) = {
-            let questions = &mut *self.questions.lock();
-            questions.searches += searches;
-            questions.wanted = questions.asked + 1;
-            (questions.wanted, questions.wanted - questions.answered)
-        };
-        self.wanted.raise();
-        let answered = self.answered.when(|| self.questions.lock().answered >= wanted);
-        meter.count(answered, |()| Cost { round_trips, ..Cost::default() }).await;
+        is_news
     }
 }
 
@@ -156,63 +134,76 @@ impl Follower {
     /// Returns when the leader has no use for us.
     async fn follow_if_wanted(&self, reader: &mut FrameReader, outbox: &Outbox) -> io::Result<()> {
         let Self { env, settings, .. } = self;
-        let mut ask = async |question: CatchUp| {
-            outbox.queue(&question);
+        let ask = |has_state, searches| {
+            outbox.queue(&CatchUp { has_state, searches });
             outbox.write_here();
-            env.timeout(settings.lease, reader.read_long::<Update>()).await?
         };
-        let Update::Whole { term, state, directories_after } =
-            ask(CatchUp { has_state: false, searches: 0 }).await?
-        else {
+        let mut hear = async || env.timeout(settings.lease, reader.read_long::<Update>()).await?;
+        ask(false, 0);
+        let Update::Whole { term, state, last_batch, directories_after } = hear().await? else {
             return Ok(());
         };
         let opening = async {
             let volume = self.observer.reopen(Access::Observer, settings.server_cache_bytes / 2).await?;
-            SearchThreads::open(env, &volume, Access::Observer, settings).await
+            let apart = volume.clone();
+            let apart =
+                env.start(resident::LANE, async move { apart.open_all_beside(Access::Observer).await });
+            futures::try_join!(SearchThreads::open(env, &volume, Access::Observer, settings), apart)
         };
-        let threads = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
-        let mut publisher = Publisher::new(*state, JournalPos(0), env.now());
+        let (threads, apart) = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
+        let resident = Resident::new(env, settings, apart, state.catalog.last_commit);
+        let mut publisher = Publisher::new(*state, last_batch.end, env.now());
         let role = Role::Follower(
-            Freshness::default(),
+            Freshness::new(last_batch.end),
             Colleagues { own_address: self.address.clone(), ..Colleagues::default() },
         );
+        *self.followed.0.lock() = Some((publisher.reader(), last_batch, term));
         let searches =
             Searches::new(env, settings, term, role, threads, publisher.reader(), directories_after);
-        let Role::Follower(Freshness { questions, wanted, answered }, colleagues) = &searches.role else {
-            unreachable!()
-        };
+        let Role::Follower(freshness, colleagues) = &searches.role else { unreachable!() };
         info!(event = "answering_searches", term = term.0, "answering searches for the leader");
         self.copy.set(Some(searches.clone()));
 
-        loop {
-            let (number, count) = {
-                let questions = &mut *questions.lock();
-                questions.asked += 1;
-                (questions.asked, std::mem::take(&mut questions.searches))
-            };
-            let Update::Changes { directories, batches, last_batch, chosen } =
-                ask(CatchUp { has_state: true, searches: count }).await?
-            else {
-                self.copy.set(None);
-                return Ok(());
-            };
-            for (commit, changes) in directories.iter().map(|noted| &**noted) {
-                searches.directories.alter(*commit, changes);
-                searches.directories.remember(*commit, changes.outlines.iter().cloned());
-            }
+        let hearing = async {
+            while let Update::Changes(Changes { directories, batches, published, is_answer, chosen }) =
+                hear().await?
             {
-                // Nobody may take the copy while it is between two places.
-                let mut latest = self.followed.0.lock();
-                *latest = None;
-                for batch in batches {
-                    publisher.publish(&batch, JournalPos(0), env.now()).map_err(io::Error::other)?;
+                for (commit, changes) in directories.iter().map(|noted| &**noted) {
+                    searches.directories.alter(*commit, changes);
+                    searches.directories.remember(*commit, changes.outlines.iter().cloned());
                 }
-                *latest = Some((publisher.reader(), last_batch, term));
+                if colleagues.hear(chosen) {
+                    resident.review();
+                }
+                batches.iter().for_each(|batch| resident.foresee(&batch.records, colleagues.is_chosen()));
+                freshness.hear(batches, published, is_answer);
             }
-            questions.lock().answered = number;
-            answered.raise();
-            colleagues.hear(chosen);
-            let _ = env.timeout(settings.heartbeat, wanted.when(|| questions.lock().wanted > number)).await;
+            self.copy.set(None);
+            Ok(())
+        };
+        let applying = freshness.apply_all(|batch| {
+            // Nobody may take the copy while it is between two places.
+            let mut latest = self.followed.0.lock();
+            *latest = None;
+            publisher.publish(&batch.records, batch.place.end, env.now()).map_err(io::Error::other)?;
+            *latest = Some((publisher.reader(), batch.place.clone(), term));
+            if batch.records.iter().any(|it| matches!(it, Record::Merged { .. } | Record::Compacted { .. })) {
+                resident.review();
+            }
+            Ok(())
+        });
+        let asking = async {
+            loop {
+                freshness.ask(|searches| ask(true, searches)).await;
+                let _ = env.timeout(settings.heartbeat, freshness.until_question_is_wanted()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = hearing => ended,
+            error = applying => Err(error),
+            never = asking => never,
+            never = resident.keep_up(&searches.published, || colleagues.is_chosen()) => match never {},
         }
     }
 }

@@ -9,8 +9,10 @@ mod connection;
 mod directories;
 mod followers;
 mod following;
+mod freshness;
 mod matching;
 mod recent;
+mod resident;
 mod snapshot;
 mod upper;
 
@@ -32,8 +34,9 @@ pub use self::connection::serve;
 use self::directories::Directories;
 use self::followers::Followers;
 pub use self::followers::feed;
-use self::following::{Colleagues, Freshness};
+use self::following::Colleagues;
 pub use self::following::{Followed, follow};
+use self::freshness::Freshness;
 use self::recent::Recent;
 use self::upper::UpperPages;
 use crate::view;
@@ -92,6 +95,10 @@ impl Searches {
         Arc::new(Self { env, settings, term, role, threads, published, recent, upper, directories })
     }
 
+    fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
     /// A node lays its unsynced changes over our answers. Once it is fenced, those are changes that never happened.
     fn check_member(&self, who: Incarnation) -> io::Result<()> {
         self.published.read().state.accounts.open(who).map(drop).map_err(io::Error::other)
@@ -133,13 +140,20 @@ pub async fn answer(
     let meter = Arc::default();
     let volume = &searches.threads.volumes[place].metered(&meter);
     let count = u64::from(matches!(call, Call::Match(_) | Call::Snapshot(_)));
+    let mut is_confirmed = false;
     match (&searches.role, &call) {
         (Role::Leader(followers), _) => followers.count(searches, count),
-        (_, Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. }) => {}
-        (Role::Follower(freshness, _), _) => freshness.catch_up(count, &meter).await,
+        (
+            _,
+            Call::Cache(_) | Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. },
+        ) => {}
+        (Role::Follower(freshness, _), _) => {
+            let catching_up = freshness.catch_up(&searches.env, volume, searches.term, count, &meter);
+            (is_confirmed, ()) = futures::join!(catching_up, matching::read_ahead(searches, volume, &call));
+        }
     }
     who.map_or(Ok(()), |who| searches.check_member(who))?;
-    if count > 0 {
+    if count > 0 && searches.is_leader() {
         let published = searches.published.read();
         searches.upper.lock().fetch(&searches.env, &searches.threads.volumes[place], &published);
     }
@@ -148,7 +162,13 @@ pub async fn answer(
         Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS + 1 => {
             snapshot::take(searches, volume, &meter, &sought).await?
         }
-        Call::Match(asked) if asked.is_sound() => matching::first_matches(searches, volume, asked).await,
+        Call::Match(asked) if asked.is_sound() => {
+            matching::first_matches(searches, volume, asked, is_confirmed).await
+        }
+        Call::Cache(blocks) => {
+            blocks.into_iter().for_each(|(ptr, stored)| volume.accept(ptr, stored));
+            Reply::Done
+        }
         Call::Directories { dirs, top, view } => {
             matching::directories(searches, volume, dirs, top, view).await
         }

@@ -91,7 +91,11 @@ impl Session<'_> {
                 parts.merger.recheck(key).await.map_err(broken)?;
                 Ok(Reply::News(parts.backlog.news()))
             }
-            Call::Snapshot(_) | Call::Match(_) | Call::Directories { .. } | Call::Locate { .. } => {
+            Call::Cache(_)
+            | Call::Snapshot(_)
+            | Call::Match(_)
+            | Call::Directories { .. }
+            | Call::Locate { .. } => {
                 let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
                 let answering = async move { search::answer(&searches, place, None, call).await };
                 Ok(parts.env.start(Lane::Search(place), answering).await?)

@@ -16,6 +16,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use shoal_disk::Volume;
 use shoal_env::Instant;
 use shoal_format::catalog::{Catalog, SortedFile};
+use shoal_format::follow::Proposal;
 use shoal_format::journal::JournalPos;
 use shoal_format::lock::{LeafRef, RunRef};
 use shoal_format::record::{Record, Refusal};
@@ -58,6 +59,9 @@ pub struct Published {
     pub tally: Tally,
     /// Gets each batch in the same moment as `state` does.
     pub batches: Feed<Arc<[Record]>>,
+    /// The batches after `state` that are being written, and a feed that gets each as it joins them.
+    pub proposed: VecDeque<Proposal>,
+    pub proposals: Feed<Proposal>,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
 }
@@ -93,13 +97,15 @@ impl Published {
         let run_index = RunIndex::new(catalog.main.floor)
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
-        let (earlier_trees, tally, batches) = Default::default();
+        let (earlier_trees, tally, batches, proposed, proposals) = Default::default();
         Self {
             run_index,
             earlier_trees,
             chunk_entries,
             tally,
             batches,
+            proposed,
+            proposals,
             arrivals,
             last_batch: journal_end,
             journal_end,
@@ -189,6 +195,13 @@ impl Publisher {
         Reader(self.0.clone())
     }
 
+    /// Shows a batch to the standbys, which get ready for it while it is written.
+    pub fn propose(&mut self, batch: Proposal) {
+        let mut published = self.0.write();
+        published.proposals.send(|| batch.clone());
+        published.proposed.push_back(batch);
+    }
+
     /// Makes a durable batch known, and gives the space of the runs that each record frees. After a refusal the state is of no use.
     pub fn publish(
         &mut self,
@@ -202,6 +215,7 @@ impl Publisher {
         std::mem::swap(&mut published.run_index, &mut run_index);
         let runs = records.iter().map(|record| published.apply(record, now)).collect::<Result<_, _>>()?;
         published.batches.send(|| records.into());
+        published.proposed.retain(|batch| batch.place.end > journal_end);
         published.note_arrivals(now);
         published.last_batch = std::mem::replace(&mut published.journal_end, journal_end);
         Ok(runs)

@@ -150,6 +150,15 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
+    /// Takes in files and directories as they are in the batch's view.
+    pub fn take_outlines(&mut self, outlines: Vec<(Ino, Option<bytes::Bytes>)>) -> Result<()> {
+        self.inodes.reserve(outlines.len());
+        for (ino, outline) in outlines {
+            self.inodes.entry(ino).or_insert(Known::decode(outline.as_deref(), self.sifter.caller, false)?);
+        }
+        Ok(())
+    }
+
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
         let Sifter { caller, trial, .. } = *self.sifter;
