@@ -78,3 +78,25 @@ impl Drop for Pinned {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_format::DiskAddr;
+
+    use super::*;
+
+    #[test]
+    fn a_block_stays_until_its_last_holder_has_gone() {
+        let pins = Arc::new(Pins::default());
+        let [above, below] = [1, 2].map(|sum| Ptr { addr: DiskAddr(0), len: 1, front: 0, sum });
+        let [first, second] = [(); 2].map(|()| pins.add(above, b"above"));
+        *first.below.lock() = Some(vec![pins.add(below, b"below")]);
+        drop(first);
+        assert_eq!(
+            (&pins.get(below).unwrap().contents[..], pins.bytes()),
+            (&b"below"[..], 2 * (5 + OVERHEAD))
+        );
+        drop(second);
+        assert!(pins.bytes() == 0 && pins.tables.iter().all(|table| table.lock().is_empty()));
+    }
+}

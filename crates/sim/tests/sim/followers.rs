@@ -2,6 +2,7 @@
 
 use shoal_env::Mark;
 use shoal_node::{Query, Rename};
+use shoal_server::Work;
 use shoal_sim::model::Op;
 
 use super::*;
@@ -254,5 +255,97 @@ fn only_as_many_standbys_answer_as_are_needed_and_those_merge_nothing() {
         let before = counts().await;
         work(2, 20).await;
         assert!(gains(before, counts().await).iter().filter(|(answered, _)| *answered).count() > 1);
+    });
+}
+
+#[test]
+fn a_standby_gives_a_hundred_paths_in_two_round_trips_with_no_read_and_no_word_to_the_leader() {
+    let mut shape = Shape { disks: 3, ..always() };
+    (shape.settings.page_bytes, shape.settings.list_entries) = (4096, 1024);
+    play(0..3, shape, async |cluster, [writer, reader]| {
+        go_to_standby(cluster, &reader).await;
+        cluster.world.sleep(SECOND).await;
+        cluster.hold(Work::Merging, true);
+        let mut dir = Ino::ROOT;
+        for depth in 0..10 {
+            // The searcher's own files are the last, and are never synced.
+            let node = if depth < 9 { &writer } else { &reader };
+            dir = node.create(dir, &format!("d{depth}"), FileType::Directory).await.unwrap();
+            node.sync().await.unwrap();
+            for i in 0..100 {
+                let file = node.create(dir, &format!("f{i}"), FileType::Regular).await.unwrap();
+                node.tag(file, "b", &(i % 10).to_string()).await.unwrap();
+            }
+            writer.sync().await.unwrap();
+        }
+        for is_merged in [false, true] {
+            cluster.hold(Work::Merging, !is_merged);
+            cluster.world.sleep(3 * SECOND).await;
+            let asked = cluster.world.count(Mark::SearchWaitedForLeader);
+            for value in 0..10 {
+                let mut search = reader.node.search(Query::tags([tag(&format!("b={value}"))]));
+                assert_eq!(search.next().await.unwrap().unwrap().len(), 100);
+                let cost = search.cost().await;
+                assert_eq!((cost.round_trips, cost.messages, cost.reads, cost.syncs), (2, 2, 0, 0));
+            }
+            assert_eq!(cluster.world.count(Mark::SearchWaitedForLeader), asked);
+        }
+    });
+}
+
+#[test]
+fn a_first_store_that_has_restarted_is_not_believed_about_the_end_of_the_journal() {
+    let mut shape = always();
+    shape.settings.leader_timeout = 15 * SECOND;
+    play(0..3, shape, async |cluster, [writer, reader]| {
+        let (leader, standby) = (cluster.leader().await.machine, go_to_standby(cluster, &reader).await);
+        tagged_file(&writer, "e").await;
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+        cluster.world.sleep(SECOND).await;
+        assert_eq!(paths(&reader).await, ["e"]);
+
+        // The store forgets the next commit, and nobody who has heard of that can remind it.
+        sever(cluster, standby, cluster.stores().chain([leader]));
+        tagged_file(&writer, "f").await;
+        writer.sync().await.unwrap();
+        cluster.world.heal();
+        cluster.world.cut(leader, standby, LONG);
+        sever(cluster, Machine::Store(0), [leader, writer.process.machine, reader.process.machine]);
+        restart(cluster, Machine::Store(0));
+        let (found, ()) = futures::join!(paths(&reader), async {
+            cluster.world.sleep(5 * SECOND).await;
+            cluster.world.heal();
+        });
+        assert_eq!(found, ["e", "f"]);
+    });
+}
+
+#[test]
+fn no_sync_waits_for_a_standby_and_no_search_for_the_store_of_a_fresh_commit() {
+    let mut shape = Shape { disks: 3, ..always() };
+    (shape.settings.page_bytes, shape.settings.leader_timeout) = (4096, 15 * SECOND);
+    play(0..3, shape, async |cluster, nodes: [_; 4]| {
+        let mut standby = Machine::Server(0);
+        for node in &nodes {
+            standby = go_to_standby(cluster, node).await;
+        }
+        cluster.world.sleep(SECOND).await;
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, true));
+        sever(cluster, standby, cluster.stores().skip(1));
+        let (env, mut files) = (cluster.outside.env(), 0);
+        for node in &nodes {
+            for _ in 0..100 {
+                files += 1;
+                tagged_file(node, &format!("f{files}")).await;
+            }
+            node.sync().await.unwrap();
+            assert_eq!(env.timeout(SECOND, paths(&nodes[0])).await.unwrap().len(), files);
+        }
+        cluster.world.heal();
+        cluster.process(standby).strike(Blow::Pause(5 * SECOND));
+        tagged_file(&nodes[3], "last").await;
+        env.timeout(SECOND / 10, nodes[3].sync()).await.unwrap().unwrap();
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
     });
 }
