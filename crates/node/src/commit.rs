@@ -213,6 +213,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     core.search_connections.hand_over(copies, run.as_deref());
     meanwhile_send(core, &life, writes.flush()).await?;
 
+    debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {
         counter,
         run,
@@ -220,6 +221,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         data: changes.data.clone(),
         freed: changes.freed.clone(),
         inodes: changes.inodes,
+        sums: Some(changes.sums.clone()),
     };
     let directories = changes.directories();
     drop(changes);

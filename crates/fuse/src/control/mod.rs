@@ -4,6 +4,8 @@
 //! length. Unlike a socket, this needs no address, works from any namespace, and the kernel vouches
 //! for who is asking, and for the directory, beneath which every answer is confined.
 //! Any user can ask, so what each can make the mount hold is bounded.
+//!
+//! The client may be of a neighbouring release. It names a protocol before its [`Ask`], and tries an older one if that is refused.
 
 mod client;
 mod conversation;
@@ -14,13 +16,13 @@ mod witness;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::filter::{Cell, Column};
-use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
+use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
-use shoal_node::{Count, Hit, Retag};
+use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{counts, paths_of, query, query_after, retag, search, status};
+pub use self::client::{changes, counts, du, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -28,6 +30,8 @@ pub use self::seats::Seats;
 const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
+/// Followed by the protocol (`u32`). No [`Ask`] starts so.
+const IN_PROTOCOL: u8 = 0x7f;
 const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
 /// In one batch of retags, or of inodes whose paths are wanted. Each takes some hundreds of bytes while it is followed, however short it is.
 const MAX_PATHS: usize = 1 << 14;
@@ -48,6 +52,8 @@ enum Ask {
     /// Also for any search by attributes. A mount that is older than those would take them for tags, but refuses this.
     Table(Search, Vec<Column>),
     Paths(Vec<Ino>),
+    Changes(ChangeQuery),
+    Du,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +86,8 @@ enum Told {
     },
     /// Hits that have cells.
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
+    Changes(Vec<Changed>),
+    Amounts(shoal_node::ByUser),
 }
 
 impl Told {
@@ -99,6 +107,12 @@ impl Told {
 
 pub fn is_ours(command: u32) -> bool {
     command == SEND || command == RECEIVE
+}
+
+/// The protocol that the start of a question names, or else the oldest, and the rest.
+fn split_protocol(asked: &[u8]) -> (u32, &[u8]) {
+    let named = asked.strip_prefix(&[IN_PROTOCOL]).and_then(|rest| rest.split_first_chunk());
+    named.map_or((OLDEST_PROTOCOL, asked), |(protocol, rest)| (u32::from_le_bytes(*protocol), rest))
 }
 
 fn wrap(contents: &[u8]) -> Vec<u8> {

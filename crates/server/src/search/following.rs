@@ -16,7 +16,7 @@ use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
 use shoal_format::follow::{CatchUp, Changes, Update};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Record;
-use shoal_format::wire::{Greeting, Invitation, Purpose};
+use shoal_format::wire::{Greeting, Purpose};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::{debug, info};
 
@@ -111,9 +111,9 @@ impl Follower {
     async fn connect(&self, leader: &str) -> io::Result<Infallible> {
         let Self { env, settings, .. } = self;
         let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
-        let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+        let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
+        let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
         let following = async {
-            let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::Follow { address: self.address.clone() };
             outbox.send(&self.observer.hello(purpose));
             let Greeting::Searching = env.timeout(settings.lease, reader.read()).await?? else {
