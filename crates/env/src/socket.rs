@@ -16,6 +16,9 @@ use tokio::net::TcpStream;
 
 use crate::Stream;
 
+/// Since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
 thread_local! {
     /// Whether a socket that is used on this thread is watched here from then on.
     pub static TAKES_SOCKETS: Cell<bool> = const { Cell::new(false) };
@@ -37,6 +40,7 @@ impl Socket {
         if !self.has_moved && TAKES_SOCKETS.get() {
             self.has_moved = true;
             self.stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?)).transpose()?;
+            Delivery(self.stream.as_ref().map(AsRawFd::as_raw_fd)).retransmit_soon();
         }
         Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
@@ -61,6 +65,12 @@ impl Delivery {
         Self(tcp_of(stream).map(AsRawFd::as_raw_fd))
     }
 
+    /// Has a lost packet sent again 20 ms after its round trip, and not 200. A search takes hundreds of packets, so a rare
+    /// loss would decide its p99. Both ends must do it, since it also shortens the delay of acknowledgements.
+    pub fn retransmit_soon(self) {
+        self.0.into_iter().for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
+    }
+
     /// Always true of a stream that isn't TCP.
     pub fn is_complete(self) -> bool {
         let mut left: libc::c_int = 0;
@@ -74,18 +84,14 @@ impl Delivery {
 /// Linux acknowledges a small message as soon as it is read, unless it thinks that an answer will follow. So most would
 /// cost two packets. This lets the acknowledgement wait 40 ms for the next message. It is forgotten when none comes.
 fn delay_acks(stream: &TcpStream) {
-    let off: libc::c_int = 0;
-    // SAFETY: the socket is open, and `off` is valid for reading.
-    unsafe {
-        let len = size_of_val(&off) as libc::socklen_t;
-        libc::setsockopt(
-            stream.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_QUICKACK,
-            (&raw const off).cast(),
-            len,
-        );
-    }
+    set_option(stream.as_raw_fd(), libc::TCP_QUICKACK, 0);
+}
+
+/// A kernel that lacks the option does without.
+fn set_option(socket: RawFd, option: libc::c_int, value: libc::c_int) {
+    let len = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: `value` is valid for reading.
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, (&raw const value).cast(), len) };
 }
 
 impl AsyncRead for Socket {

@@ -30,6 +30,7 @@ pub async fn negotiate(
     if shared.failure.get().is_some() {
         return Err(io::Error::other("the store has stopped"));
     }
+    let delivery = shoal_env::Delivery::of(&stream);
     send(&mut stream, nbd::GREETING).await?;
     let flags = stream.read_u32().await?;
     if flags & !nbd::NO_ZEROES != nbd::FIXED_NEWSTYLE {
@@ -65,6 +66,9 @@ pub async fn negotiate(
             _ if release.protocols().contains(&protocol) => {
                 let hello: Hello =
                     speaking(protocol, || codec::decode(&data, "hello")).map_err(io::Error::other)?;
+                if hello.access == Access::Observer {
+                    delivery.retransmit_soon();
+                }
                 let is_free = match is_local {
                     true => Ok(()),
                     false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,

@@ -88,6 +88,10 @@ impl Dialler {
         // The resolver has limits of its own. If it fails, connecting says so.
         let _ = env.look_up(&self.store.name).await;
         let stream = env.timeout(CONNECT_TIME, (self.store.connect)()).await??;
+        // Searches read as observers.
+        if self.hello.access == Access::Observer {
+            shoal_env::Delivery::of(&stream).retransmit_soon();
+        }
         let (stream, verdict) = env.timeout(HANDSHAKE_TIME, self.handshake(stream)).await??;
         Ok(match verdict {
             Ok(welcome) => {

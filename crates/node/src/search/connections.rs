@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_disk::{Access, Copies, Volume};
-use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
+use shoal_env::{Delivery, Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
 use shoal_format::record::Run;
 use shoal_format::wire::{Call, Greeting, Purpose, Reply, ToNode, ToServer};
@@ -177,7 +177,9 @@ async fn connect(
 ) -> io::Result<String> {
     let (env, connections) = (&core.env, &core.search_connections);
     let dialling = async {
-        let stream = env.secure(env.connect(address).await?, Side::Client).await?;
+        let stream = env.connect(address).await?;
+        Delivery::of(&stream).retransmit_soon();
+        let stream = env.secure(stream, Side::Client).await?;
         let (mut reader, outbox, writing) = shoal_env::handshake::as_client(env, stream).await?;
         let mut writing = Box::pin(writing);
         outbox.send(&core.volume.hello(Purpose::Search(who)));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_disk::recover::HeadStart;
 use shoal_disk::{Access, Volume};
-use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
+use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Signal};
 use shoal_format::follow::{CatchUp, Changes, Update};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Record;
@@ -110,7 +110,11 @@ impl Follower {
 
     async fn connect(&self, leader: &str) -> io::Result<Infallible> {
         let Self { env, settings, .. } = self;
-        let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
+        let connecting = async {
+            let stream = env.connect(leader).await?;
+            Delivery::of(&stream).retransmit_soon();
+            env.secure(stream, Side::Client).await
+        };
         let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
         let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
         let following = async {
