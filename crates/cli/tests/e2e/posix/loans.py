@@ -84,6 +84,7 @@ def the_kernel_keeps_no_attributes_that_another_node_could_change():
     for name, (make, uses) in enumerate(itertools.product([os.mknod, os.mkdir], [0, 100])):
         make(f"{A}/{name}")
         ours = lent(os.open(f"{A}/{name}", os.O_PATH))
+        os.setxattr(f"/proc/self/fd/{ours}", "user.note", b"1")
         os.fsync(top), [os.fstat(ours) for _ in range(uses)], pause(node)
         asker = Child(os.access, f"/proc/{os.getpid()}/fd/{ours}", os.R_OK)
         eventually(lambda: not asker.is_running() or b"fuse_do_getattr" in read(f"/proc/{asker.pid}/stack"))
