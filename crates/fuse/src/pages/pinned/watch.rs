@@ -103,13 +103,19 @@ impl Late {
     ///
     /// A byte that has changed in the file is left alone, since that store may have come after the read.
     fn stretches(&self, now: &[u8]) -> Vec<(u64, &[u8])> {
-        if self.is_overtaken(&self.watch.bases.lock()) {
+        if !self.is_pending() {
             return Vec::new();
         }
         let is_late = |at: &usize| self.base[*at] != self.bytes[*at] && self.base[*at] == now[*at];
         let late = Vec::from_iter((0..now.len().min(self.base.len())).filter(is_late));
         let stretch = |run: &[usize]| (self.offset + run[0] as u64, &self.bytes[run[0]..][..run.len()]);
         late.chunk_by(|a, b| a + 1 == *b).map(stretch).collect()
+    }
+
+    /// Whether any of these bytes of the file is one that has landed.
+    pub(super) fn is_among(&self, bytes: &Range<u64>) -> bool {
+        let pairs = self.base.iter().zip(self.bytes.iter());
+        (self.offset..).zip(pairs).any(|(at, (old, new))| old != new && bytes.contains(&at))
     }
 
     /// Puts them in a copy of the page, which is short at the file's end. False if there are none.
@@ -128,6 +134,10 @@ impl Late {
             Exchange { offset, old: old.to_vec(), new: bytes.to_vec() }
         };
         self.stretches(&self.base).into_iter().map(exchanges).collect()
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        !self.is_overtaken(&self.watch.bases.lock())
     }
 
     fn is_overtaken(&self, bases: &BTreeMap<Page, Base>) -> bool {
