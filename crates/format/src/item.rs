@@ -36,6 +36,19 @@ pub struct Stamp {
     pub changes: u64,
 }
 
+/// What a node says of its own stamp, unasked.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct OwnStamp {
+    /// `None` if it is as committed.
+    pub stamp: Option<Stamp>,
+    /// Until the next grant of that lock, no change returns before the server has heard of it.
+    pub is_final: bool,
+    /// The serial of the last grant that the node had got.
+    pub seen: u64,
+    /// A change is waiting for the answer, and wants no sum.
+    pub is_change: bool,
+}
+
 /// All of a directory's stamps together.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Stamps {

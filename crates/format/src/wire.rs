@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::file_lock::{FileLock, LockCall};
-use crate::item::{Stamp, Stamps};
+use crate::item::{OwnStamp, Stamp, Stamps};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -209,9 +209,11 @@ pub enum ToServer {
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
     /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    /// If it only tells of a change: [`Reply::Done`], or [`Reply::Busy`] if it must tell again.
     Tally {
         id: u64,
         dir: Ino,
+        own: OwnStamp,
     },
     /// The node's own stamp, or `None` if that is as committed. If it `is_final`, it stays so until the next grant of that lock.
     Stamp {

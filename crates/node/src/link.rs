@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
+use shoal_format::item::OwnStamp;
 use shoal_format::key::range;
 use shoal_format::lock::Need;
 use shoal_format::spread::LockMap;
@@ -85,7 +86,8 @@ impl Link {
     pub fn disconnect(&mut self) {
         self.outbox = None;
         self.lock_servers.end();
-        self.pending.retain(|_, pending| !pending.withdrawn);
+        // What a tally says of our stamp holds only on its own connection.
+        self.pending.retain(|_, it| !it.withdrawn && !matches!(it.message, ToServer::Tally { .. }));
         // Under another map, these numbers might have been locked by a node that has yet to declare so.
         for pending in self.pending.values_mut() {
             if let ToServer::Call { call, .. } = &mut pending.message
@@ -133,8 +135,9 @@ impl Link {
         self.request(|id| ToServer::Acquire { id, needs }, Some(op), now)
     }
 
-    pub fn ask_for_stamps(&mut self, dir: Ino, now: Instant) -> Answer {
-        self.request(|id| ToServer::Tally { id, dir }, None, now)
+    /// The caller must write the lock servers' outboxes.
+    pub fn tally(&mut self, dir: Ino, own: OwnStamp, now: Instant) -> Answer {
+        self.request(|id| ToServer::Tally { id, dir, own }, None, now)
     }
 
     pub fn unanswered_count(&self) -> usize {
@@ -161,7 +164,9 @@ impl Link {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
         match self.lock_servers.place_for(&message) {
-            Some(place) if op.is_some() || matches!(message, ToServer::Walk { .. }) => {
+            Some(place)
+                if op.is_some() || matches!(message, ToServer::Walk { .. } | ToServer::Tally { .. }) =>
+            {
                 self.lock_servers.queue(place, &message)
             }
             Some(place) => self.lock_servers.send(place, &message),

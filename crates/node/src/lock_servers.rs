@@ -127,6 +127,12 @@ impl LockServers {
         }
     }
 
+    /// The serial of the last grant by the server of `ino`.
+    pub fn last_grant(&self, ino: Ino) -> u64 {
+        let place = self.map.as_ref().map_or(0, |map| map.place_of(ino));
+        self.connections.get(place).and_then(Option::as_ref).map_or(0, |connection| connection.seen)
+    }
+
     pub fn note_grant(&mut self, place: usize, serial: u64) {
         if let Some(Some(connection)) = self.connections.get_mut(place) {
             connection.seen = serial;

@@ -72,6 +72,8 @@ pub struct Lock {
     is_passing: bool,
     /// It is joint, and the server takes our stamp to stay as it is (`stamps`).
     is_stamp_final: bool,
+    /// We change it all the same, and tell the server afterwards.
+    tells_of_changes: bool,
     /// No other node has ever held it.
     pub is_fresh: bool,
     /// The key that it was taken for, or last written under. A split leaves us this side.
@@ -333,6 +335,7 @@ impl State {
                 is_lasting,
                 is_passing,
                 is_stamp_final: false,
+                tells_of_changes: false,
                 is_fresh,
                 anchor,
             };

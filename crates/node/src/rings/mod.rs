@@ -170,6 +170,10 @@ impl Rings {
         self.all.iter().any(|ring| ring.names.within(dir..=dir).next().is_some())
     }
 
+    pub fn are_none(&self) -> bool {
+        self.all.is_empty()
+    }
+
     fn place_of(&self, id: u64) -> Option<usize> {
         self.all.iter().position(|ring| ring.id == id)
     }

@@ -126,7 +126,10 @@ impl Txn<'_> {
 
     /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
     pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
-        let held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
+        let mut held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
+        if held.is_none() && self.must_tell(&keys, intent) {
+            held = self.state.locks.use_now(&keys, Intent::Pass, self.op.id, self.now);
+        }
         let pass = |ino: Ino| {
             let mode = self.state.locks.at(&keys.start)?.mode;
             let may = mode == Mode::Exclusive || intent.is_met_by(mode) && self.state.has_turn_to_read(ino);
@@ -146,6 +149,14 @@ impl Txn<'_> {
             }
             None => Miss::Locks(vec![(keys, intent)]).stop(),
         }
+    }
+
+    /// Whether this use of a lock changes a stamp that is final (`locks/stamps.rs`).
+    fn must_tell(&self, keys: &KeyRange, intent: Intent) -> bool {
+        intent == Intent::Stamp
+            && self.effect != Effect::Reads
+            && self.leased.is_none()
+            && self.state.locks.must_tell(keys.start.ino)
     }
 
     /// Two locks within one inode, in one round trip.

@@ -131,13 +131,24 @@ impl Core {
         let mut op = Op::new(self, pages_of);
         op.among = among;
         let mut chores_turn = None;
-        loop {
+        let (output, untold) = loop {
             let (wait, outboxes) = {
                 let state = &mut *Shut::new(self.state.lock());
                 op.untold.take().inspect(|untold| state.end_waiting(*untold));
                 let mut txn = Txn::new(state, &op);
                 match txn.run(effect, &mut body) {
-                    Ok(output) => return Ok(output),
+                    Ok(output) => {
+                        let untold = txn.used.iter().filter(|(keys, intent)| txn.must_tell(keys, *intent));
+                        let untold = Vec::from_iter(untold.map(|(keys, _)| keys.start.ino));
+                        if untold.is_empty() {
+                            return Ok(output);
+                        }
+                        let used = std::mem::take(&mut txn.used);
+                        drop(txn);
+                        let id = *op.id.get_or_insert_with(|| state.locks.new_op());
+                        state.pin(id, used);
+                        break (output, untold);
+                    }
                     Err(Stop::Failed(error)) => return Err(error),
                     Err(Stop::Missed(miss)) => {
                         let used = std::mem::take(&mut txn.used);
@@ -160,7 +171,11 @@ impl Core {
             }
             // Boxed, so that the future of an operation that never waits stays small.
             Box::pin(op.wait(wait, effect)).await?;
+        };
+        for dir in untold {
+            Box::pin(self.tell_of_change(dir)).await;
         }
+        Ok(output)
     }
 }
 

@@ -354,7 +354,7 @@ impl Locks {
         fresh: Option<Range<Ino>>,
     ) {
         self.env.mark(Mark::LockGranted);
-        ranges.iter().for_each(|(keys, mode)| state.tallies.note_grant(to, keys, *mode));
+        ranges.iter().for_each(|(keys, mode)| state.tallies.note_grant(to, serial, keys, *mode));
         let (items, volume) = (self.published.read().items(), self.volume.clone());
         let bare = |(range, mode)| {
             let is_vacant =

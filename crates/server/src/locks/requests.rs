@@ -80,6 +80,7 @@ pub enum Request {
     Walk(Walk),
     /// Once the directory's writers have answered.
     Tally(Ino, oneshot::Receiver<u64>),
+    Answer(Box<Reply>),
 }
 
 impl Locks {
@@ -121,9 +122,7 @@ impl Locks {
                 self.acquire(holder, id, vec![need], Some(granted))?;
                 return Ok(Some((id, Request::Look(keys, Some(mode)))));
             }
-            ToServer::Tally { id, dir } => {
-                return Ok(Some((id, Request::Tally(dir, self.ask_writers(holder, dir)?))));
-            }
+            ToServer::Tally { id, dir, own } => return Ok(Some((id, self.take_tally(holder, dir, own)?))),
             ToServer::Stamp { ticket, stamp, is_final } => {
                 self.take_stamp(holder, ticket, stamp, is_final)?
             }
@@ -147,6 +146,7 @@ impl Locks {
                 Reply::Refused(Refusal(format!("there is no inode {ino}")))
             }
             Request::Walk(walk) => Reply::Walked(Box::pin(self.walk(holder, id, walk)).await?),
+            Request::Answer(reply) => *reply,
             Request::Tally(dir, answered) => {
                 Box::pin(self.add_stamps(dir, answered)).await.map_or(Reply::Busy, Reply::Stamps)
             }

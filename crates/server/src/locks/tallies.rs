@@ -1,20 +1,21 @@
 //! Adds up a busy directory's stamps for a node that wants its times, with no recall and no commit.
 //!
-//! Whoever is granted a joint lock is a *writer*, and is asked for its stamp at each such request. As a rule it then promises to
-//! make no change until it has been granted the lock again. So only those that have come by since the last request are asked.
+//! Whoever is granted a joint lock is a *writer*, and is asked for its stamp at each such request. As a rule it then makes that
+//! *final*, as a reader does unasked: from then on it either asks for the lock again before a change, or tells us of the change
+//! before that returns. Mounts do the latter, so among them a reader waits for nobody.
 //!
 //! A tally is dropped whenever stamps may be folded into the inode or lost with their node. Its readers then recall the writers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_format::item::{Stamp, Stamps};
+use shoal_format::item::{OwnStamp, Stamp, Stamps};
 use shoal_format::key::range;
 use shoal_format::lock::Mode;
-use shoal_format::wire::{Ticket, ToNode};
+use shoal_format::wire::{Reply, Ticket, ToNode};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tokio::sync::oneshot;
 
-use super::{Disconnected, Holder, Locks, State};
+use super::{Disconnected, Holder, Locks, Request, State};
 
 #[derive(Default)]
 pub struct Tallies {
@@ -27,6 +28,8 @@ pub struct Tallies {
 struct Tally {
     began: u64,
     stamps: BTreeMap<Key, Stamp>,
+    /// Those as one.
+    sum: Option<Stamp>,
     /// Where commits may have later stamps than those, by when we heard so.
     unread: BTreeMap<u64, KeyRange>,
     writers: BTreeMap<Holder, Writer>,
@@ -38,6 +41,8 @@ struct Writer {
     /// We have all that it did before this time.
     heard: u64,
     granted: u64,
+    /// That grant's.
+    serial: u64,
     is_asked: bool,
 }
 
@@ -47,13 +52,14 @@ impl Tallies {
         self.clock
     }
 
-    pub fn note_grant(&mut self, to: Holder, keys: &KeyRange, mode: Mode) {
+    pub fn note_grant(&mut self, to: Holder, serial: u64, keys: &KeyRange, mode: Mode) {
         let now = self.tick();
         if mode == Mode::Exclusive {
             let has_body = |dir: &Ino, _: &mut Tally| range::overlap(keys, &range::body(*dir));
             self.by_dir.extract_if(keys.start.ino..=keys.end.ino, has_body).for_each(drop);
         } else if let Some(tally) = self.by_dir.get_mut(&keys.start.ino).filter(|_| mode == Mode::Joint) {
-            tally.writers.entry(to).or_insert(Writer { heard: now, ..Writer::default() }).granted = now;
+            let writer = tally.writers.entry(to).or_insert(Writer { heard: now, ..Writer::default() });
+            (writer.granted, writer.serial) = (now, serial);
         }
     }
 
@@ -70,9 +76,25 @@ impl Tallies {
 
 impl Tally {
     fn take_in(&mut self, key: Key, stamp: Stamp) {
-        let known = self.stamps.entry(key).or_insert(stamp);
+        let known = self.stamps.entry(key).or_default();
         if known.changes < stamp.changes {
+            let sum = self.sum.get_or_insert(Stamp { changed: stamp.changed, ..Stamp::default() });
+            sum.changed = sum.changed.max(stamp.changed);
+            sum.subdirs = sum.subdirs.wrapping_add(stamp.subdirs.wrapping_sub(known.subdirs));
+            sum.changes = sum.changes.saturating_add(stamp.changes - known.changes);
             *known = stamp;
+        }
+    }
+
+    fn total(&self) -> Stamps {
+        Stamps::of(self.sum.as_slice())
+    }
+
+    /// `None` stands for the stamp that is committed.
+    fn hear(&mut self, key: Key, stamp: Option<Stamp>, now: u64) {
+        match stamp {
+            Some(stamp) => self.take_in(key, stamp),
+            None => _ = self.unread.insert(now, key.only()),
         }
     }
 }
@@ -95,32 +117,54 @@ impl State {
 }
 
 impl Locks {
-    /// The result gives the time at which the tally began, once every writer has answered.
-    pub(super) fn ask_writers(
+    pub(super) fn take_tally(
         &self,
-        reader: Holder,
+        holder: Holder,
         dir: Ino,
-    ) -> Result<oneshot::Receiver<u64>, Disconnected> {
-        let (wake, woken) = oneshot::channel();
-        self.with_holder(reader, |state| {
+        own: OwnStamp,
+    ) -> Result<Request, Disconnected> {
+        let answer = |reply| Ok(Request::Answer(Box::new(reply)));
+        self.with(|state| {
+            let key = Key::stamp(dir, state.connection(holder)?.slot);
             let State { table, tallies, connections, .. } = state;
-            if table.is_recovering() || !table.has_jointly(reader, dir) {
-                return;
+            // Until all have come over, a former server may be answering readers.
+            if table.is_recovering() || !table.has_jointly(holder, dir) {
+                return answer(Reply::Busy);
             }
             let now = tallies.tick();
+            if own.is_change && !tallies.by_dir.contains_key(&dir) {
+                return answer(Reply::Done);
+            }
             let tally = tallies.by_dir.entry(dir).or_insert_with(|| {
                 let writers = table.joint_holders(dir).into_iter().filter(|it| connections.contains_key(it));
+                let writer =
+                    |holder| (holder, Writer { serial: table.last_serial(holder), ..Writer::default() });
                 Tally {
                     began: now,
-                    unread: [(now, range::kind(dir, Kind::Stamp))].into(),
-                    writers: writers.map(|holder| (holder, Writer::default())).collect(),
+                    unread: [(0, range::kind(dir, Kind::Stamp))].into(),
+                    writers: writers.map(writer).collect(),
                     ..Tally::default()
                 }
             });
-            tally.readers.insert(now, wake);
+            // A grant that it hadn't got has ended its promise.
+            if own.is_final && tally.writers.get(&holder).is_some_and(|writer| writer.serial <= own.seen) {
+                tally.writers.remove(&holder);
+                tally.hear(key, own.stamp, now);
+            } else if own.is_change {
+                tally.hear(key, own.stamp, now);
+            }
+            let request = if own.is_change {
+                answer(Reply::Done)
+            } else if tally.writers.is_empty() && tally.unread.is_empty() {
+                answer(Reply::Stamps(tally.total()))
+            } else {
+                let (wake, woken) = oneshot::channel();
+                tally.readers.insert(now, wake);
+                Ok(Request::Tally(dir, woken))
+            };
             state.advance_tally(dir);
-        })?;
-        Ok(woken)
+            request
+        })
     }
 
     pub(super) fn take_stamp(
@@ -142,11 +186,7 @@ impl Locks {
                 if is_final && writer.granted < asked {
                     tally.writers.remove(&holder);
                 }
-                match stamp {
-                    Some(stamp) if stamp.changes == 0 => {}
-                    Some(stamp) => tally.take_in(key, stamp),
-                    None => _ = tally.unread.insert(now, key.only()),
-                }
+                tally.hear(key, stamp, now);
                 state.advance_tally(dir);
             }
             Ok(())
@@ -168,7 +208,7 @@ impl Locks {
             }
             self.with_tally(dir, began, |tally| tally.unread.remove(&time))?;
         }
-        self.with_tally(dir, began, |tally| Stamps::of(&Vec::from_iter(tally.stamps.values().copied())))
+        self.with_tally(dir, began, |tally| tally.total())
     }
 
     fn with_tally<T>(&self, dir: Ino, began: u64, work: impl FnOnce(&mut Tally) -> T) -> Option<T> {

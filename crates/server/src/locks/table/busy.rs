@@ -41,6 +41,11 @@ impl Table {
         self.holds.has(holder, &Key::inode(dir).only(), Mode::Joint)
     }
 
+    /// Of any grant to `holder`.
+    pub fn last_serial(&self, holder: Holder) -> u64 {
+        self.holds.last_serial(holder)
+    }
+
     pub fn joint_holders(&self, dir: Ino) -> BTreeSet<Holder> {
         self.holds.holders(&range::body(dir), Mode::Joint)
     }

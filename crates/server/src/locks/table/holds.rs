@@ -123,6 +123,10 @@ impl Holds {
         self.by_holder.get_mut(&holder).expect("the holder has entered")
     }
 
+    pub fn last_serial(&self, holder: Holder) -> u64 {
+        self.by_holder.get(&holder).map_or(u64::MAX, |held| held.last_serial)
+    }
+
     pub fn next_serial(&mut self, holder: Holder) -> u64 {
         let held = self.held_mut(holder);
         assert!(!held.has_departed, "nothing is granted to a departed holder");
