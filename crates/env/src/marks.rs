@@ -74,6 +74,10 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    /// A node asked for a busy directory's times, or told of a change there.
+    Tally,
+    /// It was given leave to do without asking.
+    DirectoryWatched,
     /// A listing has gone over to reading views.
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.

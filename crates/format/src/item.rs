@@ -47,23 +47,33 @@ pub struct OwnStamp {
     pub seen: u64,
     /// A change is waiting for the answer, and wants no sum.
     pub is_change: bool,
+    pub wants_watch: bool,
 }
 
-/// All of a directory's stamps together.
+/// Leave to give a busy directory's times without asking. No other node's change is seen until it has ended.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Stamps {
-    pub changed: Option<Timestamp>,
-    pub subdirs: i32,
-}
-
-impl Stamps {
-    pub fn of(all: &[Stamp]) -> Self {
-        let subdirs = all.iter().map(|stamp| stamp.subdirs).fold(0, i32::wrapping_add);
-        Self { changed: Stamp::time_of_all(all), subdirs }
-    }
+pub struct Watch {
+    pub dir: Ino,
+    /// All the stamps as one, and the node's own among them.
+    pub sum: Stamp,
+    pub own: Stamp,
+    /// It is the only watcher, and its own stamp is no longer final.
+    pub is_alone: bool,
 }
 
 impl Stamp {
+    /// This sum of stamps, once `old` among them has become `new`.
+    pub fn replace(self, old: Self, new: Self) -> Self {
+        if new.changes <= old.changes {
+            return self;
+        }
+        Self {
+            changed: if self.changes == 0 { new.changed } else { self.changed.max(new.changed) },
+            subdirs: self.subdirs.wrapping_add(new.subdirs.wrapping_sub(old.subdirs)),
+            changes: self.changes.saturating_add(new.changes - old.changes),
+        }
+    }
+
     /// After one more change.
     pub fn next(self, now: Timestamp, subdirs: i32) -> Self {
         Self {

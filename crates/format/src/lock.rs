@@ -102,6 +102,8 @@ pub struct Granted {
     pub mode: Mode,
     /// No tree has anything in it, so there is no need to read.
     pub is_vacant: bool,
+    /// It is joint, and another node has a [watch](crate::item::Watch). So the holder's stamp is final from the start.
+    pub is_watched: bool,
     /// The unmerged runs that touch it.
     pub runs: Vec<RunRef>,
     /// The first few leaves of the main tree that hold it.

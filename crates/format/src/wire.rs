@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::file_lock::{FileLock, LockCall};
-use crate::item::{OwnStamp, Stamp, Stamps};
+use crate::item::{OwnStamp, Stamp, Watch};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -302,6 +302,9 @@ pub enum ToNode {
     /// Answered by [`ToServer::Stamp`].
     StampWanted(Ticket),
     Pong,
+    Watch(Watch),
+    /// Answered by [`ToServer::Stamp`].
+    WatchEnded(Ticket),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -420,6 +423,7 @@ impl ToNode {
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
+            ToNode::Watch(_) | ToNode::WatchEnded(_) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -597,7 +601,8 @@ pub enum Reply {
     /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
-    Stamps(Stamps),
+    /// All of a directory's, as one.
+    Stamps(Stamp),
     /// Try again later.
     Busy,
     Done,

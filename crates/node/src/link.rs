@@ -228,6 +228,8 @@ impl State {
             ToNode::Recall(recall) => self.recall(recall),
             ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
             ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
+            ToNode::Watch(watch) => self.begin_watch(watch),
+            ToNode::WatchEnded(ticket) => self.end_watch(place, ticket),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),

@@ -7,7 +7,7 @@
 //!
 //! A connection that fails isn't made again. We tell the leader, which takes the locks back. Commits go on meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_env::{Outbox, Side};
+use shoal_format::item::Watch;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Invitation, LocksHello, Purpose, ToNode, ToServer};
@@ -32,6 +33,8 @@ pub struct LockServers {
     connections: Vec<Option<Connection>>,
     /// Our last commit that was acknowledged.
     pub committed: CommitNo,
+    /// They hold only on their connection, and until their lock is released or granted again (`locks/stamps.rs`).
+    pub watches: BTreeMap<Ino, Watch>,
 }
 
 struct Connection {
@@ -60,10 +63,12 @@ impl LockServers {
             None => vec![Some(Connection { outbox: leader.clone(), seen: 0, told: CommitNo(u64::MAX) })],
         };
         self.map = map;
+        self.watches.clear();
     }
 
     pub fn end(&mut self) {
         self.connections.clear();
+        self.watches.clear();
     }
 
     /// Gives back those that are the leader's. The others share a packet with the releases that follow a heartbeat.
@@ -173,6 +178,7 @@ pub async fn stay_connected(core: &Core, map: Option<&LockMap>, who: Incarnation
             debug!("lost the lock server at {}: {why}", map.servers[place]);
             core.with(|state| {
                 state.link.lock_servers.connections[place] = None;
+                state.link.lock_servers.watches.clear();
                 state.link.send(&ToServer::LockServerLost(place));
             });
         };

@@ -18,6 +18,7 @@ mod recall;
 mod retold;
 mod sizes;
 mod stamps;
+mod streaks;
 mod tails;
 mod untold;
 mod watchers;
@@ -100,7 +101,7 @@ pub struct Locks {
     recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
-    streaks: stamps::Streaks,
+    streaks: streaks::Streaks,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
     /// Where the search for idle locks goes on, and how many locks were held when it last stopped.
@@ -179,6 +180,9 @@ impl Locks {
     /// What to ask the server for, in order to use `keys`.
     pub fn need(&mut self, keys: KeyRange, intent: Intent, now: Instant) -> Need {
         let is_busy = self.is_busy(keys.start.ino);
+        if is_busy && keys.start.kind == Kind::Entry {
+            self.streaks.note_request_for_name(keys.start.ino);
+        }
         self.wishes.need(keys, intent, is_busy, now)
     }
 
@@ -309,7 +313,8 @@ impl State {
         needs: &[Need],
     ) {
         let (now, is_fresh) = (self.env.now(), origin == Origin::Fresh);
-        for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
+        for Granted { range: keys, mode, is_vacant, is_watched, runs, leaves } in granted {
+            self.end_watches(&keys);
             self.end_leases(&keys);
             if is_vacant {
                 self.items.know(keys.clone());
@@ -334,7 +339,7 @@ impl State {
                 used: now,
                 is_lasting,
                 is_passing,
-                is_stamp_final: false,
+                is_stamp_final: is_watched,
                 tells_of_changes: false,
                 is_fresh,
                 anchor,
@@ -444,6 +449,7 @@ impl State {
     fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
+            self.end_watches(keys);
             self.let_moves_go(keys);
             self.let_sizes_go(keys, keep_shared);
             self.owners.let_go(keys);

@@ -3,14 +3,14 @@
 //! Once our stamp is *final*, the server answers readers without asking us. A node that reads the times itself, as a mount does
 //! before every change, then makes a change first and *tells* of it. Its locks stay pinned and its call waits until the server
 //! has heard, so no other node can know of the change and get the former times. Any other node asks for the lock again.
+//!
+//! Where other nodes seldom change the directory, we ask for a *watch*, and need no requests while it lasts (`server/locks/watches.rs`).
 
-use std::collections::BTreeMap;
-
-use shoal_format::item::{OwnStamp, Stamp, Stamps};
+use shoal_format::item::{OwnStamp, Stamp, Watch};
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::wire::{Reply, Ticket, ToServer};
-use shoal_format::{Ino, Key};
+use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use super::{Lock, Locks};
 use crate::fs::File;
@@ -20,29 +20,16 @@ use crate::state::{Core, State};
 use crate::txn::{Effect, Txn};
 use crate::{Attr, Node, Result};
 
-/// After so many changes with none by another node between them, we take the directory for ourselves.
-const ALONE: u64 = 4;
-const MAX_STREAKS: usize = 1024;
-
-/// By directory: what other nodes add to its time, and how many changes we had made when that last differed.
-#[derive(Default)]
-pub struct Streaks(BTreeMap<Ino, (i128, u64)>);
+enum Sum {
+    Known(Stamp),
+    Asked(Answer),
+}
 
 impl State {
-    /// One visitor can make a directory busy, and its only writer would then keep it so, at a few round trips for each name.
-    fn writes_alone(&mut self, dir: Ino, all: Stamps) -> Option<bool> {
-        let own = self.items.get(&Key::stamp(dir, self.life.as_ref()?.slot)).ok()??;
-        let own = Stamp::decode(&own).ok()?;
-        let others = all.changed?.0.wrapping_sub(Stamp::time_of_all(&[own])?.0);
-        let streaks = &mut self.locks.streaks.0;
-        if streaks.len() >= MAX_STREAKS {
-            streaks.clear();
-        }
-        let began =
-            streaks.remove(&dir).filter(|streak| streak.0 == others).map_or(own.changes, |streak| streak.1);
-        let is_alone = own.changes.saturating_sub(began) >= ALONE;
-        streaks.extend((!is_alone).then_some((dir, (others, began))));
-        Some(is_alone)
+    /// `None` if it is as committed, and isn't cached.
+    fn own_stamp(&self, dir: Ino) -> Option<Stamp> {
+        let known = self.items.get(&Key::stamp(dir, self.life.as_ref()?.slot)).ok()?;
+        known.map_or(Ok(Stamp::default()), |it| Stamp::decode(&it)).ok()
     }
 
     /// Gives our stamp, and makes it final unless a change is under way.
@@ -55,8 +42,41 @@ impl State {
             lock.is_stamp_final |= is_final;
             is_final = lock.is_stamp_final;
         }
-        let known = self.items.get(&Key::stamp(dir, self.life().slot)).ok();
-        (known.and_then(|value| value.map_or(Ok(Stamp::default()), |it| Stamp::decode(&it)).ok()), is_final)
+        let stamp = self.own_stamp(dir);
+        if is_final && let Some(watch) = self.link.lock_servers.watches.get_mut(&dir).filter(|it| it.is_alone)
+        {
+            let own = stamp.unwrap_or(watch.own);
+            *watch = Watch { dir, sum: watch.sum.replace(watch.own, own), own, is_alone: false };
+        }
+        (stamp, is_final)
+    }
+
+    pub fn begin_watch(&mut self, watch: Watch) {
+        if let Some(lock) = self.locks.joint(watch.dir) {
+            lock.is_stamp_final &= !watch.is_alone;
+            self.link.lock_servers.watches.insert(watch.dir, watch);
+        }
+    }
+
+    pub fn end_watch(&mut self, place: usize, ticket: Ticket) {
+        self.link.lock_servers.watches.remove(&ticket.ino);
+        self.tell_stamp(place, ticket);
+    }
+
+    pub(super) fn end_watches(&mut self, keys: &KeyRange) {
+        let has_body = |dir: &Ino, _: &mut Watch| range::overlap(keys, &range::body(*dir));
+        self.link.lock_servers.watches.extract_if(keys.start.ino..=keys.end.ino, has_body).for_each(drop);
+    }
+
+    /// `None` unless we hold `dir` jointly.
+    fn sum_of_stamps(&mut self, dir: Ino) -> Option<Sum> {
+        match self.link.lock_servers.watches.get(&dir).zip(self.own_stamp(dir)) {
+            // Other watchers may not have stopped for a change that we have yet to tell of.
+            Some((watch, own)) if watch.is_alone || own.changes == watch.own.changes => {
+                Some(Sum::Known(watch.sum.replace(watch.own, own)))
+            }
+            _ => self.tally(dir, false).map(Sum::Asked),
+        }
     }
 
     /// Answers the server at `place`.
@@ -71,8 +91,17 @@ impl State {
     fn tally(&mut self, dir: Ino, is_change: bool) -> Option<Answer> {
         // A ring gets its lease along with a grant.
         self.locks.joint(dir)?.tells_of_changes = self.rings.are_none();
+        if self
+            .locks
+            .overlapping(&range::kind(dir, Kind::Entry))
+            .next_back()
+            .is_some_and(|(_, lock)| lock.is_fresh)
+        {
+            self.locks.streaks.note_visit(dir);
+        }
+        let wants_watch = self.rings.are_none() && self.locks.streaks.is_quiet(dir);
         let ((stamp, is_final), seen) = (self.settle_stamp(dir), self.link.lock_servers.last_grant(dir));
-        Some(self.link.tally(dir, OwnStamp { stamp, is_final, seen, is_change }, self.env.now()))
+        Some(self.link.tally(dir, OwnStamp { stamp, is_final, seen, is_change, wants_watch }, self.env.now()))
     }
 }
 
@@ -113,29 +142,44 @@ impl Node {
         let stored = |txn: &mut Txn| {
             File::load(txn, dir, Intent::Pass).map(|file| file.is_joint.then(|| file.stored_attr()))
         };
-        let asking = |txn: &mut Txn| Ok(stored(txn)?.and_then(|it| Some((it, txn.state.tally(dir, false)?))));
-        let mut found = None;
-        // A request is dropped with its connection.
-        while found.is_none()
-            && let Some((attr, answer)) = self.core.transact(Effect::Reads, asking).await?
-        {
-            found = self.core.await_tally(answer).await.map(|reply| (attr, reply));
-        }
-        if let Some((attr, Reply::Stamps(stamps))) = found
-            // Otherwise they may be those of a later inode.
-            && self.core.transact(Effect::Reads, stored).await?.as_ref() == Some(&attr)
-        {
-            if self.core.with(|state| state.writes_alone(dir, stamps)) == Some(true) {
-                let taking = |txn: &mut Txn| Ok(File::load(txn, dir, Intent::Write)?.attr(txn));
-                return self.core.transact(Effect::Reads, taking).await;
+        let asking =
+            |txn: &mut Txn| Ok(stored(txn)?.and_then(|it| Some((it, txn.state.sum_of_stamps(dir)?))));
+        let (attr, sum) = loop {
+            match self.core.transact(Effect::Reads, asking).await? {
+                Some((attr, Sum::Known(sum))) => break (attr, sum),
+                Some((attr, Sum::Asked(answer))) => match self.core.await_tally(answer).await {
+                    // It was dropped with its connection.
+                    None => continue,
+                    // Otherwise they may be those of a later inode.
+                    Some(Reply::Stamps(sum))
+                        if self.core.transact(Effect::Reads, stored).await?.as_ref() == Some(&attr) =>
+                    {
+                        break (attr, sum);
+                    }
+                    Some(_) => {}
+                },
+                None => {}
             }
-            return Ok(Attr {
-                nlink: attr.nlink.wrapping_add_signed(stamps.subdirs),
-                mtime: stamps.changed.unwrap_or(attr.mtime),
-                ctime: stamps.changed.unwrap_or(attr.ctime),
-                ..attr
-            });
+            return Box::pin(self.stat(dir)).await;
+        };
+        let is_alone = self.core.with(|state| {
+            // With a ring it gets no watch, and pays for each name in any case.
+            if !state.rings.are_none() {
+                state.locks.streaks.note_request_for_name(dir);
+            }
+            let own = state.own_stamp(dir);
+            own.is_some_and(|own| state.locks.streaks.note_reading(dir, sum.changes, own.changes))
+        });
+        if is_alone {
+            let taking = |txn: &mut Txn| Ok(File::load(txn, dir, Intent::Write)?.attr(txn));
+            return self.core.transact(Effect::Reads, taking).await;
         }
-        self.stat(dir).await
+        let changed = Stamp::time_of_all(&[sum]).filter(|_| sum.changes > 0);
+        Ok(Attr {
+            nlink: attr.nlink.wrapping_add_signed(sum.subdirs),
+            mtime: changed.unwrap_or(attr.mtime),
+            ctime: changed.unwrap_or(attr.ctime),
+            ..attr
+        })
     }
 }

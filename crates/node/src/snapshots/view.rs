@@ -44,6 +44,7 @@ impl Core {
                 range: range::all(),
                 mode: Mode::Shared,
                 is_vacant: false,
+                is_watched: false,
                 runs: Vec::new(),
                 leaves: Vec::new(),
             };

@@ -89,7 +89,11 @@ impl State {
 
     fn depart(&mut self, holders: &[Holder]) {
         holders.iter().for_each(|holder| _ = self.connections.remove(holder));
-        self.tallies.retain(|_| holders.is_empty());
+        if !holders.is_empty() {
+            self.tallies.retain(|_| false);
+            self.tallies.watches.forget(holders);
+            self.stop_every_watcher();
+        }
         self.file_locks.depart(holders);
         self.table.depart(holders);
     }

@@ -17,6 +17,7 @@ mod requests;
 mod table;
 mod tallies;
 mod walks;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -251,6 +252,7 @@ impl Locks {
             state.table.work_round(silent, now);
             state.table.tick(now);
             state.tallies.retain(|dir| state.table.is_busy(dir));
+            state.tallies.watches.tidy(|holder, dir| state.table.has_jointly(holder, dir), now);
             let away = &self.published.read().state.away;
             state.table.retain_away(|who| away.contains_key(who));
         });
@@ -360,7 +362,8 @@ impl Locks {
             let is_vacant =
                 state.name_filters.grant(&range, mode, self.env.now()) && items.main.can_read(&range);
             self.env.marks().add(Mark::VacancyGranted, is_vacant.into());
-            Granted { range, mode, is_vacant, runs: Vec::new(), leaves: Vec::new() }
+            let is_watched = mode == Mode::Joint && state.tallies.watches.forbid(to, range.start.ino);
+            Granted { range, mode, is_vacant, is_watched, runs: Vec::new(), leaves: Vec::new() }
         };
         let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
         let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);

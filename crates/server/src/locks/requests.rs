@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use shoal_env::{FrameReader, Mark};
+use shoal_format::item::OwnStamp;
 use shoal_format::key::range;
 use shoal_format::limits::MAX_NAME;
 use shoal_format::lock::{Intent, Mode, Need, Release};
@@ -14,6 +15,7 @@ use shoal_format::wire::{Reply, ToServer, Walk};
 use shoal_format::{Ino, KeyRange};
 use tokio::sync::{mpsc, oneshot};
 
+use super::watches::Stopped;
 use super::{Disconnected, Holder, Locks};
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
@@ -80,6 +82,8 @@ pub enum Request {
     Walk(Walk),
     /// Once the directory's writers have answered.
     Tally(Ino, oneshot::Receiver<u64>),
+    /// Once its watchers have stopped: a change to take in, or else a request that is to be made again.
+    AfterWatchers(Stopped, Option<Box<(Ino, OwnStamp)>>),
     Answer(Box<Reply>),
 }
 
@@ -99,6 +103,9 @@ impl Locks {
             ToServer::Acquire { id, needs } => {
                 if let Some(ino) = self.unused_inode(&needs)? {
                     return Ok(Some((id, Request::Refuse(ino))));
+                }
+                if let Some(stopped) = self.stop_watchers_for(holder, &needs)? {
+                    return Ok(Some((id, Request::AfterWatchers(stopped, None))));
                 }
                 self.acquire(holder, id, needs, None)?;
             }
@@ -147,6 +154,13 @@ impl Locks {
             }
             Request::Walk(walk) => Reply::Walked(Box::pin(self.walk(holder, id, walk)).await?),
             Request::Answer(reply) => *reply,
+            Request::AfterWatchers(stopped, change) => {
+                let _no_watch = stopped.wait().await;
+                // It may have been granted the lock again meanwhile.
+                let taken =
+                    change.map(|it| self.take_tally(holder, it.0, OwnStamp { is_final: false, ..it.1 }));
+                if let Some(Request::Answer(reply)) = taken.transpose()? { *reply } else { Reply::Busy }
+            }
             Request::Tally(dir, answered) => {
                 Box::pin(self.add_stamps(dir, answered)).await.map_or(Reply::Busy, Reply::Stamps)
             }

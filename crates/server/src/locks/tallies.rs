@@ -8,13 +8,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_format::item::{OwnStamp, Stamp, Stamps};
+use shoal_env::Mark;
+use shoal_format::item::{OwnStamp, Stamp, Watch};
 use shoal_format::key::range;
 use shoal_format::lock::Mode;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tokio::sync::oneshot;
 
+use super::watches::Watches;
 use super::{Disconnected, Holder, Locks, Request, State};
 
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub struct Tallies {
     by_dir: BTreeMap<Ino, Tally>,
     /// Orders grants, requests and questions.
     clock: u64,
+    /// They outlast a tally that is dropped.
+    pub watches: Watches,
 }
 
 #[derive(Default)]
@@ -29,7 +33,7 @@ struct Tally {
     began: u64,
     stamps: BTreeMap<Key, Stamp>,
     /// Those as one.
-    sum: Option<Stamp>,
+    sum: Stamp,
     /// Where commits may have later stamps than those, by when we heard so.
     unread: BTreeMap<u64, KeyRange>,
     writers: BTreeMap<Holder, Writer>,
@@ -47,7 +51,7 @@ struct Writer {
 }
 
 impl Tallies {
-    fn tick(&mut self) -> u64 {
+    pub fn tick(&mut self) -> u64 {
         self.clock += 1;
         self.clock
     }
@@ -57,7 +61,10 @@ impl Tallies {
         if mode == Mode::Exclusive {
             let has_body = |dir: &Ino, _: &mut Tally| range::overlap(keys, &range::body(*dir));
             self.by_dir.extract_if(keys.start.ino..=keys.end.ino, has_body).for_each(drop);
-        } else if let Some(tally) = self.by_dir.get_mut(&keys.start.ino).filter(|_| mode == Mode::Joint) {
+        } else if mode == Mode::Joint
+            && let Some(tally) = self.by_dir.get_mut(&keys.start.ino)
+            && !self.watches.forbid(to, keys.start.ino)
+        {
             let writer = tally.writers.entry(to).or_insert(Writer { heard: now, ..Writer::default() });
             (writer.granted, writer.serial) = (now, serial);
         }
@@ -70,7 +77,11 @@ impl Tallies {
 
     pub fn awaited(&self) -> BTreeSet<Holder> {
         let writers = self.by_dir.values().flat_map(|tally| &tally.writers);
-        writers.filter(|(_, writer)| writer.is_asked).map(|(holder, _)| *holder).collect()
+        writers
+            .filter(|(_, writer)| writer.is_asked)
+            .map(|(holder, _)| *holder)
+            .chain(self.watches.awaited())
+            .collect()
     }
 }
 
@@ -78,22 +89,14 @@ impl Tally {
     fn take_in(&mut self, key: Key, stamp: Stamp) {
         let known = self.stamps.entry(key).or_default();
         if known.changes < stamp.changes {
-            let sum = self.sum.get_or_insert(Stamp { changed: stamp.changed, ..Stamp::default() });
-            sum.changed = sum.changed.max(stamp.changed);
-            sum.subdirs = sum.subdirs.wrapping_add(stamp.subdirs.wrapping_sub(known.subdirs));
-            sum.changes = sum.changes.saturating_add(stamp.changes - known.changes);
-            *known = stamp;
+            self.sum = self.sum.replace(std::mem::replace(known, stamp), stamp);
         }
     }
 
-    fn total(&self) -> Stamps {
-        Stamps::of(self.sum.as_slice())
-    }
-
     /// `None` stands for the stamp that is committed.
-    fn hear(&mut self, key: Key, stamp: Option<Stamp>, now: u64) {
+    fn hear(&mut self, key: &Key, stamp: Option<Stamp>, now: u64) {
         match stamp {
-            Some(stamp) => self.take_in(key, stamp),
+            Some(stamp) => self.take_in(key.clone(), stamp),
             None => _ = self.unread.insert(now, key.only()),
         }
     }
@@ -123,9 +126,15 @@ impl Locks {
         dir: Ino,
         own: OwnStamp,
     ) -> Result<Request, Disconnected> {
+        self.env.mark(Mark::Tally);
         let answer = |reply| Ok(Request::Answer(Box::new(reply)));
         self.with(|state| {
             let key = Key::stamp(dir, state.connection(holder)?.slot);
+            if own.is_change
+                && let Some(stopped) = state.stop_watchers(holder, dir)
+            {
+                return Ok(Request::AfterWatchers(stopped, Some(Box::new((dir, own)))));
+            }
             let State { table, tallies, connections, .. } = state;
             // Until all have come over, a former server may be answering readers.
             if table.is_recovering() || !table.has_jointly(holder, dir) {
@@ -149,19 +158,28 @@ impl Locks {
             // A grant that it hadn't got has ended its promise.
             if own.is_final && tally.writers.get(&holder).is_some_and(|writer| writer.serial <= own.seen) {
                 tally.writers.remove(&holder);
-                tally.hear(key, own.stamp, now);
+                tally.hear(&key, own.stamp, now);
             } else if own.is_change {
-                tally.hear(key, own.stamp, now);
+                tally.hear(&key, own.stamp, now);
             }
+            let is_whole = tally.writers.is_empty() && tally.unread.is_empty();
             let request = if own.is_change {
                 answer(Reply::Done)
-            } else if tally.writers.is_empty() && tally.unread.is_empty() {
-                answer(Reply::Stamps(tally.total()))
+            } else if is_whole {
+                answer(Reply::Stamps(tally.sum))
             } else {
                 let (wake, woken) = oneshot::channel();
                 tally.readers.insert(now, wake);
                 Ok(Request::Tally(dir, woken))
             };
+            if is_whole && own.wants_watch && tallies.watches.begin(holder, dir, self.env.now()) {
+                self.env.mark(Mark::DirectoryWatched);
+                // Any other watchers have just stopped. What this one says unasked may cross the news, and so ends nothing.
+                let writer = Writer { heard: now, granted: now, serial: u64::MAX, is_asked: false };
+                tally.writers.extend(own.is_change.then_some((holder, writer)));
+                let (sum, known) = (tally.sum, tally.stamps.get(&key).copied().unwrap_or_default());
+                state.send(holder, ToNode::Watch(Watch { dir, sum, own: known, is_alone: own.is_change }));
+            }
             state.advance_tally(dir);
             request
         })
@@ -176,6 +194,7 @@ impl Locks {
     ) -> Result<(), Disconnected> {
         self.with(|state| {
             let (key, now) = (Key::stamp(dir, state.connection(holder)?.slot), state.tallies.tick());
+            state.tallies.watches.note_answer(holder, Ticket { ino: dir, number: asked });
             let tally =
                 state.tallies.by_dir.get_mut(&dir).filter(|tally| (tally.began..now).contains(&asked));
             if let Some(tally) = tally
@@ -186,7 +205,7 @@ impl Locks {
                 if is_final && writer.granted < asked {
                     tally.writers.remove(&holder);
                 }
-                tally.hear(key, stamp, now);
+                tally.hear(&key, stamp, now);
                 state.advance_tally(dir);
             }
             Ok(())
@@ -194,7 +213,7 @@ impl Locks {
     }
 
     /// `None` if the tally has been dropped, or the commits can't be read.
-    pub(super) async fn add_stamps(&self, dir: Ino, answered: oneshot::Receiver<u64>) -> Option<Stamps> {
+    pub(super) async fn add_stamps(&self, dir: Ino, answered: oneshot::Receiver<u64>) -> Option<Stamp> {
         let began = answered.await.ok()?;
         for (time, mut keys) in self.with_tally(dir, began, |tally| tally.unread.clone())? {
             while !keys.is_empty() {
@@ -208,7 +227,7 @@ impl Locks {
             }
             self.with_tally(dir, began, |tally| tally.unread.remove(&time))?;
         }
-        self.with_tally(dir, began, |tally| tally.total())
+        self.with_tally(dir, began, |tally| tally.sum)
     }
 
     fn with_tally<T>(&self, dir: Ino, began: u64, work: impl FnOnce(&mut Tally) -> T) -> Option<T> {

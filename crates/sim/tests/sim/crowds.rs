@@ -190,6 +190,72 @@ fn a_busy_directorys_times_are_added_up_with_no_recall_and_miss_no_change() {
 }
 
 #[test]
+fn a_directory_that_others_leave_alone_is_read_and_changed_with_no_request() {
+    play(0..3, small(), async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        let mtime = async |node: usize| nodes[node].node.stat_busy(dir).await.unwrap().mtime;
+        // It gets its series of names while another node still changes the directory.
+        for n in 100..110 {
+            for node in [1, 2] {
+                nodes[node].create(dir, &format!("{node}-series-{n}"), FileType::Regular).await.unwrap();
+            }
+        }
+        let mut last = mtime(1).await;
+        for n in 110..200 {
+            nodes[1].create(dir, &format!("1-series-{n}"), FileType::Regular).await.unwrap();
+            assert!(std::mem::replace(&mut last, mtime(1).await) < last);
+        }
+        for node in [1, 2, 3].repeat(100) {
+            assert_eq!(mtime(node).await, last);
+        }
+        assert!(nodes[1].node.glance(dir).await.unwrap().is_partial());
+        assert!((1..30).contains(&cluster.world.count(Mark::Tally)), "{}", cluster.world.count(Mark::Tally));
+    });
+}
+
+#[test]
+fn watchers_and_writers_agree_on_one_order_of_changes_through_faults() {
+    play(0..24, small(), async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        let first = nodes[0].node.stat_busy(dir).await.unwrap();
+        let [begun, made, seen] = [first.nlink; 3].map(std::cell::Cell::new);
+        let times = std::cell::RefCell::new(std::collections::BTreeMap::new());
+        let work = async |(me, client): (usize, &Client)| {
+            let env = client.node.env();
+            for n in 0..40 {
+                // The last never reads, like a program that links the library.
+                for _ in 0..if me == 5 { 0 } else { env.random() % 12 } {
+                    let least = made.get().max(seen.get());
+                    let found = client.node.stat_busy(dir).await.unwrap();
+                    assert!((least..=begun.get()).contains(&found.nlink), "{found:?}, not {least}");
+                    assert_eq!(*times.borrow_mut().entry(found.nlink).or_insert(found.mtime), found.mtime);
+                    seen.set(seen.get().max(found.nlink));
+                }
+                match env.random() % 3 {
+                    0 => env.sleep(Duration::from_millis(env.random() % 300)).await,
+                    _ => {
+                        begun.set(begun.get() + 1);
+                        client
+                            .create(dir, &format!("{me}-series-1{n:02}"), FileType::Directory)
+                            .await
+                            .unwrap();
+                        made.set(made.get() + 1);
+                    }
+                }
+                if (me, n) == (0, 20) {
+                    let blows = [Blow::Kill, Blow::PowerLoss, Blow::Pause(Duration::from_secs(2))];
+                    cluster.leader().await.strike(blows[env.random() as usize % blows.len()]);
+                }
+            }
+        };
+        join_all(nodes.iter().enumerate().map(work)).await;
+        assert!(cluster.world.count(Mark::DirectoryWatched) > 0);
+    });
+}
+
+#[test]
 fn the_only_writer_of_a_busy_directory_takes_it_for_itself() {
     play(0..2, small(), async |cluster, nodes: [Client; 6]| {
         let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
