@@ -256,13 +256,48 @@ fn watchers_and_writers_agree_on_one_order_of_changes_through_faults() {
 }
 
 #[test]
+fn a_watcher_that_is_paused_or_loses_its_server_misses_no_change() {
+    for fault in 0..4 {
+        play(0..3, small(), async |cluster, nodes: [Client; 6]| {
+            let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+            take_turns(cluster, &nodes, dir, 0).await;
+            let ([_, watcher, writer, ..], world) = (&nodes, &cluster.world);
+            let make =
+                async |n| writer.create(dir, &format!("series-{n}"), FileType::Directory).await.unwrap();
+            for n in 100..110 {
+                make(n).await;
+            }
+            join_all(nodes.iter().map(async |node| node.sync().await.unwrap())).await;
+            let before = writer.node.stat_busy(dir).await.unwrap();
+            while world.count(Mark::DirectoryWatched) == 0 {
+                watcher.node.stat_busy(dir).await.unwrap();
+            }
+            let (leader, machine, long) = (cluster.leader().await, watcher.process.machine, 10 * SECOND);
+            match fault {
+                0 => world.reset(machine),
+                1 => watcher.process.strike(Blow::Pause(long)),
+                2 => world.jam(machine, long),
+                _ => {
+                    world.jam(machine, long);
+                    leader.strike(Blow::Kill);
+                }
+            }
+            make(110).await;
+            let node = watcher.node.clone();
+            let after = watcher.process.run(async move { node.stat_busy(dir).await }).await;
+            assert_eq!(after.unwrap().unwrap().nlink, before.nlink + 1);
+        });
+    }
+}
+
+#[test]
 fn the_only_writer_of_a_busy_directory_takes_it_for_itself() {
     play(0..2, small(), async |cluster, nodes: [Client; 6]| {
         let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
         take_turns(cluster, &nodes, dir, 0).await;
         assert!(nodes[0].node.glance(dir).await.unwrap().is_partial());
         for n in 0..8 {
-            nodes[0].create(dir, &format!("own-{n}"), FileType::Regular).await.unwrap();
+            nodes[0].create(dir, &hashed(100 + n), FileType::Regular).await.unwrap();
             nodes[0].node.stat_busy(dir).await.unwrap();
         }
         assert!(!nodes[0].node.glance(dir).await.unwrap().is_partial());
