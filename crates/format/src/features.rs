@@ -3,6 +3,7 @@
 //! A release that adds to the format names a feature, and writes nothing of it before a record has turned that on.
 //! It may then add kinds of record and of item, fields in an [inode's tail](crate::inode::Tail), and state of its own
 //! here. A program that meets a feature which it doesn't know refuses the volume, and names the feature.
+//! `shoal upgrade` gives an existing volume those that a new one has.
 
 use std::collections::BTreeMap;
 
@@ -10,25 +11,63 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::PROTOCOL_VERSION;
+use crate::record::Record;
+use crate::release::Release;
+use crate::scrub::Scrub;
+use crate::totals::Totals;
 use crate::{Malformed, codec};
 
+/// Its state is the [`Release`] that made the volume, or to which it was last upgraded. Older ones are refused.
+pub const RELEASE: &str = "release";
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
 pub const RESERVE: &str = "reserve";
+/// The leader records how far it has [scrubbed](crate::scrub).
+pub const SCRUB: &str = "scrub";
 /// No item needs more than a sector: see [`crate::pieces`] and [`Inode::is_long`](crate::inode::Inode::is_long).
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
+pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: [&str; 3] = [RESERVE, SHORT_ITEMS, SNAPSHOTS];
+const KNOWN: &[&str] = &[RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
-/// Those that are on, by name, each with its own part of the volume's state.
+/// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Features(BTreeMap<String, Bytes>);
+#[serde(try_from = "Stored", into = "Stored")]
+pub struct Features(Stored, Totals);
+
+type Stored = BTreeMap<String, Bytes>;
+
+impl TryFrom<Stored> for Features {
+    type Error = Malformed;
+
+    fn try_from(mut stored: Stored) -> Result<Self, Malformed> {
+        let totals = stored.get_mut(TOTALS).map(|bytes| codec::decode(&std::mem::take(bytes), TOTALS));
+        Ok(Self(stored, totals.transpose()?.unwrap_or_default()))
+    }
+}
+
+impl From<Features> for Stored {
+    fn from(Features(mut stored, totals): Features) -> Self {
+        stored.entry(TOTALS.into()).and_modify(|bytes| *bytes = codec::encode(&totals).into());
+        stored
+    }
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the volume has the feature `{0}`, which this program doesn't know; use a newer `shoal`")]
 pub struct UnknownFeature(pub String);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the volume needs release {0} or later, and this is {ours}; use a newer `shoal`", ours = Release::ours())]
+pub struct Outdated(pub Release);
+
+pub fn check_release(release: &Release) -> Result<(), Outdated> {
+    if release.protocol <= PROTOCOL_VERSION { Ok(()) } else { Err(Outdated(release.clone())) }
+}
 
 pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
     if KNOWN.contains(&name) { Ok(()) } else { Err(UnknownFeature(name.into())) }
@@ -36,7 +75,43 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 
 impl Features {
     pub fn of_new_volume() -> Self {
-        Self([RESERVE, SHORT_ITEMS].map(|name| (name.into(), Bytes::new())).into())
+        let totals = Totals { are_exact: true, ..Totals::default() };
+        Self([RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
+    }
+
+    pub fn totals(&self) -> Option<&Totals> {
+        self.has(TOTALS).then_some(&self.1)
+    }
+
+    pub fn totals_mut(&mut self) -> Option<&mut Totals> {
+        self.has(TOTALS).then_some(&mut self.1)
+    }
+
+    /// The records of `shoal upgrade`. The first shuts older releases out, so a crash may come after any.
+    pub fn upgrade(&self, to: Release) -> Vec<Record> {
+        // These two state facts, and a leader turns each on once it is true.
+        let is_due = |name: &String| !self.has(name) && ![RESERVE, SHORT_ITEMS].contains(&&**name);
+        let features =
+            Self::of_new_volume().0.into_keys().filter(is_due).map(|name| Record::FeatureOn { name });
+        let release = (self.release().protocol < to.protocol).then_some(Record::Upgraded(to));
+        release.into_iter().chain(features).collect()
+    }
+
+    /// See [`RELEASE`]. Its protocol is 0 if the volume is from before that.
+    pub fn release(&self) -> Release {
+        self.state(RELEASE).unwrap_or_default()
+    }
+
+    pub fn set_release(&mut self, release: &Release) {
+        self.set_state(RELEASE, release);
+    }
+
+    pub fn scrub(&self) -> Option<Scrub> {
+        self.has(SCRUB).then(|| self.state(SCRUB).unwrap_or_default())
+    }
+
+    pub fn set_scrub(&mut self, scrub: &Scrub) {
+        self.set_state(SCRUB, scrub);
     }
 
     pub fn has(&self, name: &str) -> bool {

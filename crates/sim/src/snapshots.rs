@@ -58,6 +58,9 @@ impl Client {
         let view = self.node.open_snapshot(self.node.find_snapshot(name).await?).await?;
         let tree = self.tree_of_snapshot(cluster, name).await?;
 
+        if stride == 1 {
+            assert_eq!(view.du(Ino::ROOT, shoal_node::Caller::ROOT).await?, tree.du(Ino::ROOT), "in {name}");
+        }
         let files = Vec::from_iter(tree.files.iter().filter(|(_, file)| !file.names.is_empty()));
         let some = Vec::from_iter(files.iter().step_by(stride).flat_map(|(ino, file)| reads_of(**ino, file)));
         for op in some {

@@ -64,3 +64,13 @@ fn changes() {
 fn backup() {
     run("backup", "");
 }
+
+#[test]
+fn totals() {
+    run("totals", NO_TIMED_COMMITS);
+}
+
+#[test]
+fn operator() {
+    run("operator", "");
+}
