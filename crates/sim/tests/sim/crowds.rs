@@ -274,13 +274,15 @@ fn a_watcher_that_is_paused_or_loses_its_server_misses_no_change() {
             }
             let (leader, machine, long) = (cluster.leader().await, watcher.process.machine, 10 * SECOND);
             match fault {
-                0 => world.reset(machine),
+                0 => world.reset_between(machine, leader.machine),
                 1 => watcher.process.strike(Blow::Pause(long)),
-                2 => world.jam(machine, long),
-                _ => {
-                    world.jam(machine, long);
-                    leader.strike(Blow::Kill);
-                }
+                _ => cluster
+                    .servers()
+                    .chain(cluster.stores())
+                    .for_each(|other| world.cut(other, machine, long)),
+            }
+            if fault == 3 {
+                leader.strike(Blow::PowerLoss);
             }
             make(110).await;
             let node = watcher.node.clone();
