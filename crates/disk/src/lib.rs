@@ -12,6 +12,7 @@ pub mod notes;
 mod pins;
 mod rbd;
 pub mod recover;
+mod throttle;
 mod volume;
 pub mod witness;
 mod writer;

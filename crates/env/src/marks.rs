@@ -74,6 +74,10 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    /// A node asked for a busy directory's times, or told of a change there.
+    Tally,
+    /// It was given leave to do without asking.
+    DirectoryWatched,
     /// A listing has gone over to reading views.
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.
@@ -219,6 +223,12 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    /// A node has done what a program asked for through its ring.
+    RingAnswered,
+    BytesScrubbed,
+    /// A page didn't match, and was looked for in a later catalog.
+    ScrubReadAgain,
+    ScrubEnded,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::PROTOCOL_VERSION;
 use crate::record::Record;
 use crate::release::Release;
+use crate::scrub::Scrub;
 use crate::totals::Totals;
 use crate::{Malformed, codec};
 
@@ -21,6 +22,8 @@ use crate::{Malformed, codec};
 pub const RELEASE: &str = "release";
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
 pub const RESERVE: &str = "reserve";
+/// The leader records how far it has [scrubbed](crate::scrub).
+pub const SCRUB: &str = "scrub";
 /// No item needs more than a sector: see [`crate::pieces`] and [`Inode::is_long`](crate::inode::Inode::is_long).
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
@@ -29,7 +32,7 @@ pub const SNAPSHOTS: &str = "snapshots";
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[RELEASE, RESERVE, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +76,7 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
-        Self([RESERVE, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
+        Self([RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
     }
 
     pub fn totals(&self) -> Option<&Totals> {
@@ -103,6 +106,14 @@ impl Features {
         self.set_state(RELEASE, release);
     }
 
+    pub fn scrub(&self) -> Option<Scrub> {
+        self.has(SCRUB).then(|| self.state(SCRUB).unwrap_or_default())
+    }
+
+    pub fn set_scrub(&mut self, scrub: &Scrub) {
+        self.set_state(SCRUB, scrub);
+    }
+
     pub fn has(&self, name: &str) -> bool {
         self.0.contains_key(name)
     }
@@ -119,6 +130,10 @@ impl Features {
     pub fn state<T: DeserializeOwned + Default>(&self, name: &'static str) -> Result<T, Malformed> {
         let bytes = self.0.get(name).filter(|bytes| !bytes.is_empty());
         bytes.map_or_else(|| Ok(T::default()), |bytes| codec::decode(bytes, name))
+    }
+
+    pub fn state_bytes(&self, name: &str) -> u64 {
+        self.0.get(name).map_or(0, |bytes| bytes.len() as u64)
     }
 
     pub(crate) fn set_state(&mut self, name: &str, state: &impl Serialize) {

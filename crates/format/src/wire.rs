@@ -15,7 +15,7 @@ pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::features::Outdated;
 use crate::file_lock::{FileLock, LockCall};
-use crate::item::{Stamp, Stamps};
+use crate::item::{OwnStamp, Stamp, Watch};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -114,6 +114,8 @@ pub enum Order {
     GiveUp(Vec<DamageStatus>),
     /// Turn on what this release adds. It is refused unless every process runs it.
     Upgrade(release::Release),
+    /// Start a pass of the scrub, unless one is under way.
+    Scrub,
 }
 
 /// Why an order isn't carried out.
@@ -208,9 +210,11 @@ pub enum ToServer {
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
     /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    /// If it only tells of a change: [`Reply::Done`], or [`Reply::Busy`] if it must tell again.
     Tally {
         id: u64,
         dir: Ino,
+        own: OwnStamp,
     },
     /// The node's own stamp, or `None` if that is as committed. If it `is_final`, it stays so until the next grant of that lock.
     Stamp {
@@ -299,6 +303,9 @@ pub enum ToNode {
     /// Answered by [`ToServer::Stamp`].
     StampWanted(Ticket),
     Pong,
+    Watch(Watch),
+    /// Answered by [`ToServer::Stamp`].
+    WatchEnded(Ticket),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -424,6 +431,7 @@ impl ToNode {
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
+            ToNode::Watch(_) | ToNode::WatchEnded(_) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -609,7 +617,8 @@ pub enum Reply {
     /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
-    Stamps(Stamps),
+    /// All of a directory's, as one.
+    Stamps(Stamp),
     /// Try again later.
     Busy,
     Done,
