@@ -74,6 +74,10 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    /// A node asked for a busy directory's times, or told of a change there.
+    Tally,
+    /// It was given leave to do without asking.
+    DirectoryWatched,
     /// A listing has gone over to reading views.
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.
@@ -153,6 +157,8 @@ pub enum Mark {
     SearchCalledApart,
     /// A standby did, from its copy of the leader's state.
     SearchAnsweredByStandby,
+    /// It had to ask the leader whether that copy was up to date, since the first store didn't tell.
+    SearchWaitedForLeader,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,
@@ -217,6 +223,8 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    /// A node has done what a program asked for through its ring.
+    RingAnswered,
     BytesScrubbed,
     /// A page didn't match, and was looked for in a later catalog.
     ScrubReadAgain,
