@@ -125,15 +125,10 @@ settings! {
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
     leader_commits_per_s: u64 = 100,
-    /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
-    /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
-    ///
-    /// Off by default. It gains a quieter leader: 17,000 segments a second in, against 50,000, and with 240 mounts a
-    /// sync's p99 of 57 ms against 97. It is off because it hasn't been shown to pay: a change took 47 ms against 34,
-    /// and 1,000 library nodes made 500,000 files a second against 550,000. Those are single runs of two builds. Turn
-    /// it on, on every server, if the leader's link or processor is the limit and the standbys have room.
-    /// See journal/115-spreading-the-locks.md and journal/129-the-leaders-link.md.
-    leader_locks_per_s: u64 = Settings::NEVER,
+    /// Above this many requests for locks a second, a leader with four standbys or more has about half of them grant the
+    /// locks. A path then costs a round trip for each server that it crosses. 0: always, and every standby. 1G or more: never,
+    /// and a standby so set doesn't offer.
+    leader_locks_per_s: u64 = 5000,
     /// So many inodes in a row have the same lock server. Files that a node makes together should. Only tests change it.
     lock_stripe: u64 = 16 * KIB,
 

@@ -13,6 +13,7 @@ use crate::limits::INODE_GROUP;
 use crate::record::Record;
 use crate::state::State;
 use crate::status::{LockServerStatus, Wait};
+use crate::wire::{Call, ToServer};
 use crate::{Incarnation, Ino, KeyRange};
 
 /// The inode numbers are cut into *stripes*, which go to the servers in turn. A map is never changed, only replaced.
@@ -24,9 +25,9 @@ pub struct LockMap {
     pub stripe: u64,
     /// Their addresses.
     pub servers: Vec<String>,
-    /// In order: busy directories, which are dealt out one by one instead. Those that many nodes share tend to be made
+    /// In order: busy directories, each with the place of its own server. Those that many nodes share tend to be made
     /// together, and would all have one server.
-    pub singles: Vec<Ino>,
+    pub singles: Vec<(Ino, usize)>,
 }
 
 impl LockMap {
@@ -34,25 +35,29 @@ impl LockMap {
         !self.servers.is_empty()
             && self.stripe > 0
             && self.stripe.is_multiple_of(INODE_GROUP)
-            && self.singles.is_sorted_by(|a, b| a < b)
+            && self.singles.is_sorted_by(|a, b| a.0 < b.0)
+            && self.singles.iter().all(|(_, place)| *place < self.servers.len())
     }
 
     /// The place in `servers` of the one that grants this inode's keys.
     pub fn place_of(&self, ino: Ino) -> usize {
-        match self.singles.binary_search(&ino) {
-            // The first server has the root, where every path begins, and so gets half a share.
-            Ok(nth) => (nth % (2 * self.servers.len() - 1)).div_ceil(2),
+        match self.find_single(ino) {
+            Ok(nth) => self.singles[nth].1,
             Err(_) => (ino.0 / self.stripe % self.servers.len() as u64) as usize,
         }
     }
 
+    pub fn find_single(&self, ino: Ino) -> Result<usize, usize> {
+        self.singles.binary_search_by_key(&ino, |(single, _)| *single)
+    }
+
     /// The inodes around this one that go with it: its stripe, as far as the nearest singles. No grant goes further.
     pub fn stretch(&self, ino: Ino) -> Range<Ino> {
-        let Err(next) = self.singles.binary_search(&ino) else { return ino..Ino(ino.0.saturating_add(1)) };
+        let Err(next) = self.find_single(ino) else { return ino..Ino(ino.0.saturating_add(1)) };
         let first = Ino(ino.0 - ino.0 % self.stripe);
         let end = Ino(first.0.saturating_add(self.stripe));
-        let start = self.singles[..next].last().map_or(first, |single| first.max(single.next()));
-        start..self.singles.get(next).map_or(end, |single| end.min(*single))
+        let start = self.singles[..next].last().map_or(first, |(single, _)| first.max(single.next()));
+        start..self.singles.get(next).map_or(end, |(single, _)| end.min(*single))
     }
 
     /// The parts of `keys` that the server at `place` grants. Only a lock from before this map can have several.
@@ -63,6 +68,20 @@ impl LockMap {
             .filter(move |ino| self.place_of(*ino) == place)
             .map(|ino| range::clip(keys, &range::inodes(self.stretch(ino))))
             .filter(|part| !part.is_empty())
+    }
+}
+
+impl ToServer {
+    /// The inode whose lock server answers this request. `None` if that is the leader, whoever grants the locks.
+    pub fn subject(&self) -> Option<Ino> {
+        Some(match self {
+            ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
+            ToServer::Look { keys, .. } => keys.start.ino,
+            ToServer::Walk { walk, .. } => walk.from,
+            ToServer::Tally { dir, .. } => *dir,
+            ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
+            _ => return None,
+        })
     }
 }
 
@@ -116,7 +135,7 @@ mod tests {
             id: 0,
             stripe: 256,
             servers: vec![String::new(); 2],
-            singles: [1030, 1031].map(Ino).into(),
+            singles: vec![(Ino(1030), 0), (Ino(1031), 1)],
         };
         let inodes = |from, to| range::inodes(Ino(from)..Ino(to));
         let parts = |place, keys| Vec::from_iter(map.parts_at(place, &keys));

@@ -18,7 +18,7 @@ use futures::future::join_all;
 use shoal_env::{Outbox, Side};
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Invitation, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::wire::{Invitation, LocksHello, Purpose, ToNode, ToServer};
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
@@ -83,14 +83,7 @@ impl LockServers {
 
     /// `None` for a request that is the leader's whoever grants the locks.
     pub fn place_for(&self, request: &ToServer) -> Option<usize> {
-        let ino = match request {
-            ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
-            ToServer::Look { keys, .. } => keys.start.ino,
-            ToServer::Walk { walk, .. } => walk.from,
-            ToServer::Tally { dir, .. } => *dir,
-            ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
-            _ => return None,
-        };
+        let ino = request.subject()?;
         Some(self.map.as_ref().map_or(0, |map| map.place_of(ino)))
     }
 

@@ -229,8 +229,9 @@ impl Leader {
             damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
             workers: workers.clone(),
         });
-        let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
+        let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers.clone());
         let spreader = Arc::new(Spreader {
+            workers,
             env: env.clone(),
             settings: settings.clone(),
             heartbeat: heartbeat.clone(),

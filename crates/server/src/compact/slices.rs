@@ -137,7 +137,7 @@ async fn write(
             let mut slot = if compactor.tools.allocator.is_short() {
                 workers.take_leader()
             } else {
-                workers.take_least_busy(None)
+                workers.take_least_busy(None, false)
             };
             let job = work::Job::Compact(CompactJob { inputs: job.inputs.clone(), entries });
             async move {

@@ -10,6 +10,7 @@
 //! never takes the mutex.
 
 mod connections;
+mod demand;
 mod file_locks;
 mod looks;
 mod name_filter;
@@ -74,6 +75,7 @@ pub struct Locks {
     /// The busy directories that heartbeats have named since the last tick.
     stamped: Mutex<Vec<(Holder, Ino)>>,
     fell_behind: Signal,
+    pub demand: demand::Demand,
 }
 
 struct State {
@@ -145,8 +147,8 @@ impl Locks {
             connections: BTreeMap::new(),
             wakeups: Wakeups::new(),
         });
-        let (stamped, fell_behind) = Default::default();
-        Self { env: env.clone(), published, volume, prompt_volume, part, state, stamped, fell_behind }
+        let (stamped, fell_behind, demand) = Default::default();
+        Self { env: env.clone(), published, volume, prompt_volume, part, state, stamped, fell_behind, demand }
     }
 
     /// Whether this inode's keys are granted here.

@@ -88,6 +88,7 @@ impl Locks {
         if let ToServer::Acquire { .. } | ToServer::Look { .. } | ToServer::Walk { .. } = message {
             self.env.mark(Mark::LockRequest);
         }
+        message.subject().inspect(|ino| self.demand.note(*ino));
         match message {
             ToServer::Release(releases) => {
                 if releases.len() > Release::MAX_AT_ONCE || releases.iter().any(|it| it.range.is_empty()) {

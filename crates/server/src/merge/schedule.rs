@@ -70,12 +70,15 @@ struct Scheduler {
     busy: Vec<KeyRange>,
     /// When `merge_bytes_per_s` allows another job.
     paid_until: Instant,
+    /// Merging is falling behind, so any server may be given a job.
+    is_late: bool,
 }
 
 pub async fn run(merger: Arc<Merger>) -> Result<()> {
     let Tools { env, settings, .. } = &merger.tools;
-    let (backlog, next_ino, tracks, running, busy, paid_until) = Default::default();
-    let mut it = Scheduler { merger: merger.clone(), backlog, next_ino, tracks, running, busy, paid_until };
+    let (backlog, next_ino, tracks, running, busy, paid_until, is_late) = Default::default();
+    let mut it =
+        Scheduler { merger: merger.clone(), backlog, next_ino, tracks, running, busy, paid_until, is_late };
     loop {
         it.turn();
         let asked = |requests: &super::Requests| {
@@ -101,6 +104,8 @@ impl Scheduler {
             let published = published.read();
             self.tracks.values().map(|track| published.arrival(track.oldest?)).collect()
         };
+        self.is_late =
+            is_hurried || arrivals.iter().flatten().any(|at| now - *at > settings.merge_delay * 3 / 2);
         self.obey_orders();
         if is_short {
             workers.take_space_back();
@@ -302,7 +307,7 @@ impl Scheduler {
         let Tools { env, settings, workers, .. } = &merger.tools;
         // On a full volume, the next job may need what this one frees.
         let must_wait = now < self.paid_until || is_short && !self.running.is_empty();
-        if must_wait || !self.is_free(place, now) || !workers.has_room() {
+        if must_wait || !self.is_free(place, now) || !workers.has_room(self.is_late) {
             return;
         }
         let retry = merger.requests.lock().retry.clone();
@@ -328,7 +333,7 @@ impl Scheduler {
         let slot = if is_short || has_errand || shards.iter().any(|shard| !shard.is_healthy()) {
             workers.take_leader()
         } else {
-            workers.take_least_busy(self.track(place).server.as_deref())
+            workers.take_least_busy(self.track(place).server.as_deref(), self.is_late)
         };
 
         env.marks().add(Mark::ShardsMergedTogether, (places.len() > wished.len()).into());

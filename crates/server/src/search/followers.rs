@@ -21,7 +21,7 @@ use shoal_format::{CommitNo, Incarnation};
 use super::directories::Noted;
 use super::{Role, Searches};
 use crate::view::Subscription;
-use crate::workers::Workers;
+use crate::workers::{self, Workers};
 
 /// The standbys go on for this long after the last second that had too many searches.
 const LINGER: Duration = Duration::from_secs(60);
@@ -87,11 +87,20 @@ impl Followers {
     /// Those that are to answer, each with whether it has the state.
     fn chosen(&self) -> Vec<(String, bool)> {
         let wanted = self.demand.lock().wanted;
-        self.connected.lock().values().take(wanted).cloned().collect()
+        let (mut all, locking) = (
+            Vec::from_iter(self.connected.lock().values().cloned()),
+            self.workers.in_role(workers::Role::Locking),
+        );
+        let searching = self.workers.in_role(workers::Role::Searching);
+        all.sort_by_key(|(address, _)| (!searching.contains(address), locking.contains(address)));
+        all.truncate(wanted);
+        all
     }
 
     fn note_change(&self) {
-        self.workers.spare(|| self.chosen().into_iter().map(|(address, _)| address).collect());
+        self.workers.assign(workers::Role::Searching, || {
+            self.chosen().into_iter().map(|(address, _)| address).collect()
+        });
         self.changed.raise();
     }
 

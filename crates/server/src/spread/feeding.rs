@@ -109,7 +109,8 @@ impl Standby {
                     silent: spreader.silent(),
                     last_disk: spreader.backlog.news().last_disk,
                 });
-                let round = env.timeout(settings.leader_timeout, reported.recv()).await?;
+                let round =
+                    env.timeout(settings.leader_timeout.max(settings.lease / 2), reported.recv()).await?;
                 members.lock_servers.note_round(place, round.expect("the sender is still here"));
                 futures::join!(env.sleep(settings.heartbeat), spreader.heartbeat.confirm());
             }

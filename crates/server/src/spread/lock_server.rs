@@ -120,7 +120,7 @@ impl LockServer {
         };
         self.locks.tick(silent).await;
         let busy = self.locks.busy_directories(super::MOST_SINGLES);
-        let strays = busy.iter().filter(|dir| self.map.singles.binary_search(dir).is_err()).count();
+        let strays = busy.iter().filter(|dir| self.map.find_single(**dir).is_err()).count();
         let seats = self.seats.lock();
         let (awaited, report) = (self.locks.awaited(), self.locks.report());
         let undeclared = seats.undeclared.iter().copied().filter(|_| awaited.undeclared);

@@ -12,14 +12,15 @@
 //! - A lock server gets no batch after its map is over. So it never hears of inode numbers that were given under a later
 //!   one, and those can be granted at once.
 //!
-//! This file decides when. `feeding` and `offering` are the two ends of the conversation between the leader and a
+//! This file decides when, and `dealing` who. `feeding` and `offering` are the two ends of the conversation between the leader and a
 //! standby, and `lock_server` serves the nodes.
 
+mod dealing;
 mod feeding;
 mod lock_server;
 mod offering;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +42,7 @@ use crate::election::Heartbeat;
 use crate::locks::Locks;
 use crate::members::Members;
 use crate::view;
+use crate::workers::{Role, Workers};
 
 /// The load must last for so many seconds in a row. Moving the locks stops them all for a moment.
 const BUSY_SECONDS: u32 = 3;
@@ -69,6 +71,7 @@ pub struct Spreader {
     pub backlog: Arc<Backlog>,
     pub locks: Arc<Locks>,
     pub members: Arc<Members>,
+    pub workers: Arc<Workers>,
     /// The standbys that are waiting to be needed, by address. Any may have died since.
     pub offers: Mutex<BTreeMap<String, (FrameReader, Outbox)>>,
 }
@@ -88,7 +91,9 @@ impl Spreader {
         loop {
             self.wait_for_load().await;
             let began = env.now();
-            if let Err(why) = self.spread(&mut next_tries).await {
+            let ended = self.spread(&mut next_tries).await;
+            self.workers.assign(Role::Locking, Vec::new);
+            if let Err(why) = ended {
                 warn!(event = "lock_server_failed", "the leader grants all locks for a while: {why}");
                 if env.now() - began > settings.lease * MOST_LEASES_KEPT {
                     leases_kept = 1;
@@ -101,11 +106,24 @@ impl Spreader {
 
     async fn wait_for_load(&self) {
         let (mut busy, most) = (0, self.settings.leader_locks_per_s);
-        while most > 0 && busy < BUSY_SECONDS || self.offers.lock().is_empty() || !self.is_calm() {
+        while most > 0 && busy < BUSY_SECONDS || self.choose(&[]).is_empty() || !self.is_calm() {
             let before = self.env.marks().get(Mark::LockRequest);
             self.env.sleep(if most == 0 { self.settings.heartbeat } else { Duration::from_secs(1) }).await;
             busy = if self.env.marks().get(Mark::LockRequest) - before > most { busy + 1 } else { 0 };
         }
+    }
+
+    /// The standbys for a new map, out of the `present` lock servers and those on offer.
+    fn choose(&self, present: &[String]) -> Vec<String> {
+        let mut all = BTreeSet::from_iter(self.offers.lock().keys().chain(present).cloned());
+        if self.settings.leader_locks_per_s == 0 {
+            return Vec::from_iter(all);
+        }
+        let (standbys, searching) = (all.len(), self.workers.in_role(Role::Searching));
+        all.retain(|address| !searching.contains(address));
+        // Searches may begin at any time.
+        let free = all.len().min(standbys.saturating_sub(1));
+        all.into_iter().take(dealing::lock_servers_among(free)).collect()
     }
 
     /// The nodes that haven't been heard lately.
@@ -126,7 +144,9 @@ impl Spreader {
     /// One map, from its beginning to its end.
     async fn spread(&self, next_tries: &mut BTreeMap<String, Instant>) -> Result<(), String> {
         let Self { env, settings, members, .. } = self;
-        let offers = std::mem::take(&mut *self.offers.lock());
+        let chosen = self.choose(&[]);
+        let offers = BTreeMap::from_iter(self.offers.lock().extract_if(.., |it, _| chosen.contains(it)));
+        self.workers.assign(Role::Locking, || chosen);
         let after = |leases: u32| env.now() + settings.lease * leases;
         next_tries.retain(|_, next| *next > env.now());
         next_tries.extend(offers.keys().map(|address| (address.clone(), after(4 * LEASES_BETWEEN_TRIES))));
@@ -142,8 +162,9 @@ impl Spreader {
 
         let servers = Vec::from_iter(standbys.iter().map(|standby| standby.address.clone()));
         let stripe = settings.lock_stripe.min(1 << 40).next_multiple_of(INODE_GROUP);
-        let map =
-            LockMap { id: env.random(), stripe, servers, singles: self.locks.busy_directories(MOST_SINGLES) };
+        let mut map = LockMap { id: env.random(), stripe, servers, singles: Vec::new() };
+        map.singles =
+            dealing::deal(&map, self.locks.busy_directories(MOST_SINGLES), &self.locks.demand.counts());
         env.marks().add(Mark::DirectorySingledOut, map.singles.len() as u64);
         let (mut known, mut feeds) = (Vec::new(), Vec::new());
         for (place, standby) in standbys.into_iter().enumerate() {
@@ -161,7 +182,7 @@ impl Spreader {
             biased;
             (why, ..) = select_all(feeds) => Err(why),
             why = members.lock_servers.complaint() => Err(why),
-            () = self.outlived(next_tries) => Ok(()),
+            () = self.outlived(&map, next_tries) => Ok(()),
         };
         // The feeds have been dropped, and no batch is sent from here on.
         members.move_locks(None);
@@ -176,7 +197,7 @@ impl Spreader {
     }
 
     /// Returns when the load is over or has become lopsided, or there is another standby to be had.
-    async fn outlived(&self, next_tries: &BTreeMap<String, Instant>) {
+    async fn outlived(&self, map: &LockMap, next_tries: &BTreeMap<String, Instant>) {
         let Self { env, settings, members, .. } = self;
         let (began, mut busy_at, mut before) = (env.now(), env.now(), members.lock_servers.rounds());
         let mut lopsided_seconds = 0;
@@ -199,7 +220,9 @@ impl Spreader {
             (lopsided_seconds, before) = (if is_lopsided { lopsided_seconds + 1 } else { 0 }, rounds);
 
             let is_due = |address: &String| next_tries.get(address).is_none_or(|next| env.now() > *next);
-            let could_be_better = self.offers.lock().keys().any(is_due)
+            let chosen = self.choose(&map.servers);
+            let could_be_better = chosen.len() > map.servers.len()
+                && chosen.iter().any(|it| !map.servers.contains(it) && is_due(it))
                 || lopsided_seconds >= BUSY_SECONDS
                     && env.now() - began > settings.lease * LEASES_BETWEEN_TRIES;
             if (could_be_better || env.now() - busy_at > LINGER) && self.is_calm() {

@@ -29,7 +29,7 @@ use tracing::debug;
 use self::hiring::Helper;
 use crate::space::Loan;
 
-/// A helping server is slow if a job takes it this many times as long as the leader's own longest of late.
+/// A helping server is slow if a job takes it this many times as long as the longest of late.
 const SLOWER: u32 = 4;
 
 pub struct Workers {
@@ -37,10 +37,18 @@ pub struct Workers {
     settings: Settings,
     leader: Arc<Worker>,
     helpers: Mutex<Vec<Arc<Worker>>>,
-    /// The longest that the leader's own jobs have taken, fading with each.
+    /// The longest that jobs have taken, fading with each.
     longest: Mutex<Duration>,
-    /// The addresses of those that answer searches.
-    spared: Mutex<Vec<String>>,
+    /// For each [`Role`], the addresses of the standbys that have it.
+    roles: Mutex<[Vec<String>; 2]>,
+    assigning: Mutex<()>,
+}
+
+/// Work that a standby has taken over from the leader. Nodes wait for it, so a job's bursts should not share its link.
+#[derive(Clone, Copy)]
+pub enum Role {
+    Searching,
+    Locking,
 }
 
 struct Worker {
@@ -135,15 +143,29 @@ impl Worker {
 
 impl Workers {
     pub fn new(env: &Env, settings: &Settings, address: &str) -> Self {
-        let (leader, (helpers, longest, spared)) =
+        let (leader, (helpers, longest, roles, assigning)) =
             (Worker::new(address, threads(settings), None), Default::default());
-        Self { env: env.clone(), settings: settings.clone(), leader, helpers, longest, spared }
+        Self { env: env.clone(), settings: settings.clone(), leader, helpers, longest, roles, assigning }
     }
 
-    /// These, and the leader whose work they have taken over, get a job only when no other server has room.
-    pub fn spare(&self, addresses: impl FnOnce() -> Vec<String>) {
-        let spared = &mut *self.spared.lock();
-        *spared = addresses();
+    pub fn assign(&self, role: Role, addresses: impl FnOnce() -> Vec<String>) {
+        let _alone = self.assigning.lock();
+        let addresses = addresses();
+        self.roles.lock()[role as usize] = addresses;
+    }
+
+    pub fn in_role(&self, role: Role) -> Vec<String> {
+        self.roles.lock()[role as usize].clone()
+    }
+
+    /// Those with a role, and then the leader too, get a job only if it `is_late` or there is no other server.
+    fn candidates(&self, is_late: bool) -> Vec<Arc<Worker>> {
+        let (all, spared) = (self.all(), self.roles.lock().concat());
+        let is_free = |worker: &&Arc<Worker>| {
+            !spared.iter().any(|it| worker.helper.is_none() || **it == *worker.address)
+        };
+        let free = Vec::from_iter(all.iter().filter(is_free).cloned());
+        if free.iter().any(|worker| !is_late || worker.has_room()) { free } else { all }
     }
 
     /// The leader first.
@@ -159,19 +181,17 @@ impl Workers {
         self.all().len()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.all().iter().any(|worker| worker.has_room())
+    pub fn has_room(&self, is_late: bool) -> bool {
+        self.candidates(is_late).iter().any(|worker| worker.has_room())
     }
 
     /// One that has room, if any has. The `usual` one has the pages cached, and is kept unless it is much busier.
-    pub fn take_least_busy(self: &Arc<Self>, usual: Option<&str>) -> Slot {
-        let spared = self.spared.lock().clone();
+    pub fn take_least_busy(self: &Arc<Self>, usual: Option<&str>, is_late: bool) -> Slot {
         let rank = |worker: &Arc<Worker>| {
-            let is_spared = spared.iter().any(|it| worker.helper.is_none() || **it == *worker.address);
             let load = worker.load() + if usual == Some(&*worker.address) { 0 } else { 250 };
-            (!worker.has_room(), is_spared, load, worker.jobs_done.load(Relaxed))
+            (!worker.has_room(), load, worker.jobs_done.load(Relaxed))
         };
-        self.take(self.all().into_iter().min_by_key(rank).expect("there is the leader"))
+        self.take(self.candidates(is_late).into_iter().min_by_key(rank).expect("there is the leader"))
     }
 
     pub fn take_leader(self: &Arc<Self>) -> Slot {
@@ -218,11 +238,11 @@ impl Slot {
         let Workers { env, settings, longest, .. } = &*workers;
         if let Some(helper) = self.worker.helper.clone() {
             let patience = settings.lease.max(SLOWER * *longest.lock());
-            let receipt = Receipt(Some(helper.clone()));
+            let (receipt, started) = (Receipt(Some(helper.clone())), env.now());
             match env.timeout(patience, helper.call(job.clone())).await {
                 Ok(Ok(product)) => match vetting::vet(volume, &job, &product).await {
                     Ok(()) => {
-                        self.worker.jobs_done.fetch_add(1, Relaxed);
+                        self.note_done(env.now() - started);
                         return Ok(Done { product, receipt });
                     }
                     Err(why) => receipt.reject(why),
@@ -245,10 +265,14 @@ impl Slot {
             async move { do_job(&env, &volume, loan, &job, &settings).await }
         };
         let product = env.start(Lane::Bulk, doing).await?;
-        let longest = &mut *longest.lock();
-        *longest = (env.now() - started).max(*longest - *longest / 16);
-        self.worker.jobs_done.fetch_add(1, Relaxed);
+        self.note_done(env.now() - started);
         Ok(Done { product, receipt: Receipt(None) })
+    }
+
+    fn note_done(&self, took: Duration) {
+        let longest = &mut *self.workers.longest.lock();
+        *longest = took.max(*longest - *longest / 16);
+        self.worker.jobs_done.fetch_add(1, Relaxed);
     }
 }
 

@@ -238,7 +238,7 @@ fn the_leader_trusts_no_filter_of_names_from_before_the_locks_were_spread() {
 
 #[test]
 fn the_locks_are_spread_by_many_requests_and_come_back_when_those_are_over() {
-    let mut shape = always(2);
+    let mut shape = always(5);
     shape.settings.leader_locks_per_s = 20;
     play(0..2, shape, async |cluster, [one, other]| {
         let ino = tagged_file(&one, "f").await;
@@ -254,7 +254,17 @@ fn the_locks_are_spread_by_many_requests_and_come_back_when_those_are_over() {
         };
         assert!(!is_spread_after(SECOND / 5, 10).await);
         assert!(is_spread_after(Duration::ZERO, 6).await);
+        cluster.world.sleep(5 * SECOND).await;
+        let before = cluster.status().await.unwrap();
         assert!(is_spread_after(SECOND, 200).await);
+        // Two grant the locks, and only the other two merge.
+        let after = cluster.status().await.unwrap();
+        assert_eq!(after.lock_servers.len(), 2);
+        for (before, now) in before.servers.iter().zip(&after.servers) {
+            let has_role =
+                after.lock_servers.iter().any(|it| it.address == now.address) || now.address == after.leader;
+            assert_eq!(now.jobs_done == before.jobs_done, has_role);
+        }
         assert!(!is_spread_after(SECOND, 120).await);
     });
 }
