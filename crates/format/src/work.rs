@@ -80,7 +80,7 @@ pub struct Merged {
     pub leaves: Ledger,
     /// What is freed is the replaced pages, not the runs. A few may be among the used.
     pub space: Turnover,
-    /// The inner pages that were written. The leader needs them at hand, to lead readers to their leaves.
+    /// The new inner pages that the leader should have at hand, to lead readers to their leaves.
     pub inner_pages: Vec<Ptr>,
 }
 

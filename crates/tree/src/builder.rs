@@ -20,6 +20,10 @@ use crate::pages;
 /// The inner pages of a tree that is changed in place. With the remainder that a page may take on, this fits a
 /// sector. In a vast tree each scattered change rewrites the page above its leaf too, so that should be small.
 const SMALL_INNER_BYTES: usize = 3200;
+/// A deletion rewrites up to three leaves: the file's, its name's and its directory's.
+const BUSY_LEAVES: usize = 4;
+/// So many cost the leader next to nothing to read.
+const FEW_INNER_PAGES: usize = 16;
 
 pub struct Builder<'a> {
     writer: &'a mut BlockWriter,
@@ -37,6 +41,8 @@ pub struct Builder<'a> {
     /// Pages that are never taken apart.
     untouchable: Arc<[Ptr]>,
     inner_pages: Vec<Ptr>,
+    /// Since the last page above the leaves was written.
+    new_leaves: usize,
     has_digests: bool,
 }
 
@@ -44,7 +50,7 @@ pub(crate) struct Built {
     /// `None` if there were no items.
     pub root: Option<Ptr>,
     pub replaced: Vec<Ptr>,
-    /// Those that were written.
+    /// Those that were written, and that readers are likely to need.
     pub inner_pages: Vec<Ptr>,
 }
 
@@ -69,6 +75,7 @@ impl<'a> Builder<'a> {
             last_graft: None,
             untouchable: Arc::default(),
             inner_pages: Vec::new(),
+            new_leaves: 0,
             has_digests: false,
         }
     }
@@ -272,6 +279,14 @@ impl<'a> Builder<'a> {
         Ok(())
     }
 
+    /// In a vast tree, nobody comes back to the page above a leaf that one scattered change has rewritten.
+    fn note_written(&mut self, ptr: Ptr, level: u8) {
+        self.new_leaves += usize::from(level == 0);
+        let is_busy = level == 1 && std::mem::take(&mut self.new_leaves) >= BUSY_LEAVES;
+        let is_wanted = level > 1 || is_busy || level == 1 && self.inner_pages.len() < FEW_INNER_PAGES;
+        self.inner_pages.extend(is_wanted.then_some(ptr));
+    }
+
     /// Writes a page, and those above that this fills. Boxed, to keep each item's future small.
     fn write(&mut self, cut: Cut) -> BoxFuture<'_, Result<()>> {
         async move {
@@ -287,7 +302,7 @@ impl<'a> Builder<'a> {
                 };
                 match placed {
                     Placed::At(ptr) => {
-                        self.inner_pages.extend((page.level() > 0).then_some(ptr));
+                        self.note_written(ptr, page.level());
                         next =
                             self.level(page.level() + 1).push(low, Some(&encode_child(ptr)), None, Age::New);
                     }

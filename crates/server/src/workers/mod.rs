@@ -240,13 +240,17 @@ impl Slot {
             let patience = settings.lease.max(SLOWER * *longest.lock());
             let (receipt, started) = (Receipt(Some(helper.clone())), env.now());
             match env.timeout(patience, helper.call(job.clone())).await {
-                Ok(Ok(product)) => match vetting::vet(volume, &job, &product).await {
-                    Ok(()) => {
-                        self.note_done(env.now() - started);
-                        return Ok(Done { product, receipt });
+                Ok(Ok(product)) => {
+                    match vetting::vet(volume, &job, &product, workers.in_role(Role::Locking).is_empty())
+                        .await
+                    {
+                        Ok(()) => {
+                            self.note_done(env.now() - started);
+                            return Ok(Done { product, receipt });
+                        }
+                        Err(why) => receipt.reject(why),
                     }
-                    Err(why) => receipt.reject(why),
-                },
+                }
                 Ok(Err(why)) => {
                     debug!(server = %self.worker.address, "a helping server didn't do its job: {why}");
                     receipt.forget();

@@ -19,16 +19,16 @@ fn require(holds: bool, otherwise: &'static str) -> Verdict {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
-pub async fn vet(volume: &Volume, job: &Job, product: &Product) -> Verdict {
+pub async fn vet(volume: &Volume, job: &Job, product: &Product, has_readers: bool) -> Verdict {
     match (job, product) {
-        (Job::Merge(job), Product::Merged(merged)) => vet_merge(volume, job, merged).await,
+        (Job::Merge(job), Product::Merged(merged)) => vet_merge(volume, job, merged, has_readers).await,
         (Job::Compact(job), Product::Sliced(sliced)) => vet_slice(volume, job, sliced).await,
         _ => Err("it returned another kind of job"),
     }
 }
 
-/// It leaves the inner pages in the cache, where readers need them.
-async fn vet_merge(volume: &Volume, job: &MergeJob, merged: &Merged) -> Verdict {
+/// If the leader `has_readers` of its own, this leaves the inner pages in its cache.
+async fn vet_merge(volume: &Volume, job: &MergeJob, merged: &Merged, has_readers: bool) -> Verdict {
     let Merged { shards, space, inner_pages, .. } = merged;
     let through = job.shards.iter().map(|shard| shard.through).fold(job.upto, Ord::max);
     // Only the leader's own reading says what is damaged.
@@ -55,6 +55,7 @@ async fn vet_merge(volume: &Volume, job: &MergeJob, merged: &Merged) -> Verdict 
         "its merge frees a block that is in use",
     )?;
 
+    let inner_pages = if has_readers { &inner_pages[..] } else { &[] };
     let is_unread = |root: &&Ptr| !old.contains(root) && !inner_pages.contains(root);
     let pages = Vec::from_iter(new.iter().filter(is_unread).chain(inner_pages).copied());
     require(shoal_tree::fetch_pages(volume, &pages).await.is_ok(), "its merge can't be read back")
