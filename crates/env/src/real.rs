@@ -64,6 +64,8 @@ pub struct RealHost {
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
+    /// A node's commits run there, and syncs and other nodes' recalls wait for them.
+    rations_bulk: bool,
     /// Started when they are first needed, but for a node's first hits.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
@@ -128,6 +130,7 @@ impl RealHost {
                 prompt,
                 first_transfer,
                 bulk,
+                rations_bulk: priorities[0] > 0 && priorities[1] == 0,
                 queries: Default::default(),
                 keys,
                 names: Names::default(),
@@ -233,6 +236,7 @@ impl Host for RealHost {
                 let threads = if let Lane::Transfer(_) = lane { transfer } else { search };
                 threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
             }
+            Lane::Bulk if self.rations_bulk => self.bulk.1.spawn(crate::ration::rationed(task)),
             Lane::Bulk => self.bulk.1.spawn(task),
             Lane::Query { is_long } => {
                 let start = || Background::new(&mut Builder::new_multi_thread(), "query", 1, 0, 0).ok();
