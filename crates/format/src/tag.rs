@@ -12,6 +12,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::filter::number;
 use crate::limits::{MAX_NAME, MAX_TAG_VALUE};
@@ -37,35 +38,58 @@ pub enum BadTag {
     ValueTooLong,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// The usual one takes no allocation. A commit goes through thousands, and would miss the processor's cache at each.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "Bytes")]
-pub struct Tag(Bytes);
+pub struct Tag(SmallVec<[u8; INLINE_BYTES]>);
+
+const INLINE_BYTES: usize = 40;
+
+impl Clone for Tag {
+    /// The derived one would copy a byte at a time.
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl Serialize for Tag {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
 
 impl Tag {
     /// Marks a file that searches must leave out, whatever other tags it still has. Its key is empty, so it
     /// sorts first, and no query can name it.
-    pub const NAMELESS: Self = Self(Bytes::from_static(&[0, 0, 0]));
+    // SAFETY: the length is within the array.
+    pub const NAMELESS: Self = Self(unsafe { SmallVec::from_const_with_len_unchecked([0; INLINE_BYTES], 3) });
 
     pub fn new(key: &[u8], value: &[u8]) -> Result<Self, BadTag> {
-        let mut bytes = Vec::with_capacity(key.len() + value.len() + 3);
-        Self::spell(key, value, &mut bytes)?;
-        Ok(Self(bytes.into()))
+        let mut bytes = SmallVec::new();
+        Self::spell_by(key, value, |part| bytes.extend_from_slice(part))?;
+        Ok(Self(bytes))
     }
 
     /// Replaces `bytes` with what [`Tag::as_bytes`] would give.
     pub fn spell(key: &[u8], value: &[u8], bytes: &mut Vec<u8>) -> Result<(), BadTag> {
-        vet_parts(key, value.len())?;
         bytes.clear();
-        bytes.extend_from_slice(key);
-        bytes.push(0);
+        Self::spell_by(key, value, |part| bytes.extend_from_slice(part))
+    }
+
+    fn spell_by(key: &[u8], value: &[u8], mut put: impl FnMut(&[u8])) -> Result<(), BadTag> {
+        vet_parts(key, value.len())?;
+        put(key);
+        put(&[0]);
         if let Some(number) = number::nearest(value) {
-            bytes.extend_from_slice(&rank(number));
+            put(&rank(number));
         }
         for part in value.split_inclusive(|&byte| byte == 0) {
-            bytes.extend_from_slice(part);
-            bytes.extend(part.ends_with(&[0]).then_some(255));
+            put(part);
+            if part.ends_with(&[0]) {
+                put(&[255]);
+            }
         }
-        bytes.extend_from_slice(&[0, 0]);
+        put(&[0, 0]);
         Ok(())
     }
 
@@ -150,8 +174,7 @@ impl TryFrom<Bytes> for Tag {
 
     /// From what [`Tag::as_bytes`] gave.
     fn try_from(bytes: Bytes) -> Result<Self, BadTag> {
-        // A copy, so that the tag doesn't keep a whole page or message alive.
-        Self::vet(&bytes).map(|()| Self(Bytes::copy_from_slice(&bytes)))
+        Self::vet(&bytes).map(|()| Self(SmallVec::from_slice(&bytes)))
     }
 }
 
@@ -205,7 +228,7 @@ mod tests {
             let frame: &[u8] = if framed { &[0] } else { &[] };
             let bytes = [&key, frame, &rest.concat(), frame, frame].concat();
             let (key, value) = split(&bytes);
-            let is_spelt = Tag::new(key, &unescape(value)).is_ok_and(|tag| tag.0 == bytes);
+            let is_spelt = Tag::new(key, &unescape(value)).is_ok_and(|tag| tag.as_bytes() == bytes);
             assert_eq!(Tag::vet(&bytes).is_ok(), is_spelt);
         }
     }

@@ -11,7 +11,8 @@ use shoal_format::lock::Intent;
 use shoal_format::pieces::TARGET_XATTR;
 use shoal_format::snapshot::Problem;
 use shoal_format::tag::Change;
-use shoal_format::{Ino, Key, Kind, Malformed};
+use shoal_format::{Ino, Key, Kind, Malformed, codec};
+use smallvec::SmallVec;
 
 use super::actor::runs_as_group;
 use super::attrs::SET_GID;
@@ -65,8 +66,8 @@ pub fn check_empty(txn: &mut Txn, dir: Ino) -> Step<()> {
 }
 
 impl File {
-    pub fn entry(&self) -> Vec<u8> {
-        Entry { ino: self.ino, file_type: self.file_type }.encode()
+    pub fn entry(&self) -> SmallVec<[u8; 16]> {
+        codec::with_encoded(&Entry { ino: self.ino, file_type: self.file_type }, SmallVec::from_slice)
     }
 
     /// Takes away one of the file's names, whose entry the caller removes, and stores or deletes it.

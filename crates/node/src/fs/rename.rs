@@ -168,7 +168,7 @@ fn rename_as(
         let mut whiteout =
             File::make(txn, &old_parent, from.1, &New { owner, ..New::of(FileType::CharDevice, 0) })?;
         whiteout.store(txn)?;
-        left_behind = Some(whiteout.entry());
+        left_behind = Some(whiteout.entry().to_vec());
     }
 
     match new_parent {
