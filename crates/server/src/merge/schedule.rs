@@ -72,23 +72,13 @@ struct Scheduler {
     paid_until: Instant,
     /// Merging is falling behind, so any server may be given a job.
     is_late: bool,
-    last_start: Instant,
 }
 
 pub async fn run(merger: Arc<Merger>) -> Result<()> {
     let Tools { env, settings, .. } = &merger.tools;
-    let (backlog, next_ino, tracks, running, busy, paid_until, is_late, last_start) = Default::default();
-    let mut it = Scheduler {
-        merger: merger.clone(),
-        backlog,
-        next_ino,
-        tracks,
-        running,
-        busy,
-        paid_until,
-        is_late,
-        last_start,
-    };
+    let (backlog, next_ino, tracks, running, busy, paid_until, is_late) = Default::default();
+    let mut it =
+        Scheduler { merger: merger.clone(), backlog, next_ino, tracks, running, busy, paid_until, is_late };
     loop {
         it.turn();
         let asked = |requests: &super::Requests| {
@@ -125,14 +115,13 @@ impl Scheduler {
             // Near the backlog's limits, the older half doesn't wait for its time.
             let runs = &self.backlog.runs;
             let early = runs.get(runs.len() / 2).map(|(number, _)| *number).filter(|_| is_hurried);
-            let in_turn = self.next_in_turn(&arrivals, now);
             let (mut due, space) = (Vec::new(), self.affordable());
             for (place, (track, arrival)) in self.tracks.values().zip(&arrivals).enumerate() {
                 let is_old = arrival.is_some_and(|at| is_short || now - at >= settings.merge_delay);
                 let is_early = track.oldest.is_some_and(|oldest| Some(oldest) <= early);
                 if self.has_errand(&self.backlog.main.shards[place]) {
                     due.push((None, place));
-                } else if is_old || is_early || in_turn == Some(place) {
+                } else if is_old || is_early {
                     due.push((track.oldest, place));
                 } else if self.should_drain(place, &space, now) {
                     due.push((Some(self.backlog.last_commit.next()), place));
@@ -147,16 +136,6 @@ impl Scheduler {
             }
         }
         self.post(&arrivals);
-    }
-
-    /// Shards that are all fed all the time would fall due together, and fill the links and the disks in bursts. So the one
-    /// that has waited longest may go at half its time, if that spaces the jobs evenly.
-    fn next_in_turn(&self, arrivals: &[Option<Instant>], now: Instant) -> Option<usize> {
-        let delay = self.merger.tools.settings.merge_delay;
-        let fed = || arrivals.iter().enumerate().filter_map(|(place, at)| Some(((*at)?, place)));
-        let (oldest, place) = fed().filter(|(_, place)| self.is_free(*place, now)).min()?;
-        let shards = fed().count() as u32;
-        (shards > 2 && now - oldest >= delay / 2 && now - self.last_start >= delay / shards).then_some(place)
     }
 
     /// Takes in what has become durable. True if the backlog is half way to slowing writers.
@@ -423,7 +402,6 @@ impl Scheduler {
             assert!(!std::mem::replace(&mut track.is_busy, true), "two jobs have one shard");
         }
         self.busy.push(keys.clone());
-        self.last_start = self.merger.tools.env.now();
         self.running.push(self.merger.tools.env.start(Lane::Bulk, async move { (keys, runs, job.await) }));
     }
 
