@@ -20,8 +20,6 @@ use crate::{Medium, Refusal, Shared};
 const ROOM: usize = 32 << 20;
 /// Smaller writes, such as the journal's, never wait for room.
 pub const LARGE_WRITE: usize = 256 << 10;
-/// More than both copies of a batch of the journal, as a rule.
-const BULK: usize = 128 << 10;
 /// Threads that may wait for reads: enough to keep a solid-state disk busy.
 const READERS: usize = 128;
 /// And for writes. Together they leave the host threads to flush with.
@@ -69,7 +67,7 @@ impl Data {
         let room = self.room.clone().acquire_many_owned(needs as u32).await.expect("it is never closed");
         let data = self.clone();
         self.change(session, move |medium| {
-            medium.write_in_bulk(offset, &bytes)?;
+            medium.write(offset, &bytes)?;
             room.forget();
             // At half, so that writers can fill the other half meanwhile.
             if needs > 0 && data.owed.fetch_add(needs, SeqCst) + needs >= ROOM / 2 {
@@ -89,10 +87,8 @@ impl Data {
         let writer = session.clone();
         self.change(session.clone(), move |medium| {
             // A fence waits for the write that is under way, but not for those behind it.
-            let is_bulk = writes.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() >= BULK;
-            let write = if is_bulk { Medium::write_in_bulk } else { Medium::write };
             let mut allowed = writes.iter().take_while(|_| writer.check().is_ok());
-            allowed.try_for_each(|(offset, bytes)| write(medium, *offset, bytes))
+            allowed.try_for_each(|(offset, bytes)| medium.write(*offset, bytes))
         })
         .await?;
         session.check()

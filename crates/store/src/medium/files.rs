@@ -58,8 +58,6 @@ struct Chunk {
     file: File,
     birth: Option<Birth>,
     dirty: AtomicBool,
-    /// The kernel takes a file's writes one at a time. Bulk writes queue here, where they don't spin, and the journal's pass them.
-    turn: Mutex<()>,
     /// The length that its header has, and that which is durable. The header must never be ahead, even after a crash.
     lengths: Mutex<[u64; 2]>,
 }
@@ -67,13 +65,7 @@ struct Chunk {
 impl Chunk {
     fn new(file: File) -> Self {
         sys::expect_random_reads(&file);
-        Self {
-            birth: Self::birth(&file),
-            file,
-            dirty: false.into(),
-            turn: Mutex::default(),
-            lengths: Mutex::default(),
-        }
+        Self { birth: Self::birth(&file), file, dirty: false.into(), lengths: Mutex::default() }
     }
 
     fn birth(file: &File) -> Option<Birth> {
@@ -97,11 +89,6 @@ impl Chunk {
         // A store that may write has synced it.
         *chunk.lengths.lock() = [noted, found];
         Ok(chunk)
-    }
-
-    fn write_in_turn(&self, data: &[u8], at: u64) -> io::Result<()> {
-        let _turn = self.turn.lock();
-        self.file.write_all_at(data, at)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -244,24 +231,6 @@ impl Files {
         Ok(self.chunks[index as usize].get_or_init(|| Chunk::new(file)))
     }
 
-    fn write_by(
-        &self,
-        write: fn(&Chunk, &[u8], u64) -> io::Result<()>,
-        offset: u64,
-        data: &[u8],
-    ) -> io::Result<()> {
-        for (index, within, place) in parts(offset, data.len(), CHUNK_BYTES) {
-            let (chunk, data) = (self.chunk_to_write(index)?, &data[place]);
-            write(chunk, data, HEADER_BYTES + within)?;
-            // After the write, or a flush in between would clear the mark and miss the data.
-            chunk.dirty.store(true, SeqCst);
-            if data.len() >= EAGER_BYTES {
-                sys::start_writeback(&chunk.file, HEADER_BYTES + within, data.len() as u64)?;
-            }
-        }
-        Ok(())
-    }
-
     fn read_by(
         &self,
         read: impl Fn(&File, &mut [u8], u64) -> io::Result<usize>,
@@ -295,11 +264,16 @@ impl Medium for Files {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.write_by(|chunk, data, at| chunk.file.write_all_at(data, at), offset, data)
-    }
-
-    fn write_in_bulk(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.write_by(Chunk::write_in_turn, offset, data)
+        for (index, within, place) in parts(offset, data.len(), CHUNK_BYTES) {
+            let (chunk, data) = (self.chunk_to_write(index)?, &data[place]);
+            chunk.file.write_all_at(data, HEADER_BYTES + within)?;
+            // After the write, or a flush in between would clear the mark and miss the data.
+            chunk.dirty.store(true, SeqCst);
+            if data.len() >= EAGER_BYTES {
+                sys::start_writeback(&chunk.file, HEADER_BYTES + within, data.len() as u64)?;
+            }
+        }
+        Ok(())
     }
 
     fn discard(&self, offset: u64, len: u64) -> io::Result<()> {

@@ -38,11 +38,6 @@ pub trait Medium: Send + Sync {
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
-    /// The same, for one of many bytes that are written together. Other writes needn't queue behind all such.
-    fn write_in_bulk(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.write(offset, data)
-    }
-
     /// Makes a hole. After a crash the old contents may be back.
     fn discard(&self, offset: u64, len: u64) -> io::Result<()>;
 
