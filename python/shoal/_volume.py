@@ -11,6 +11,7 @@ from pathlib import PurePath
 from typing import TYPE_CHECKING, Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 from . import _native
+from ._changes import Changes
 from ._contents import Contents, load
 from ._native import Index, Search, tag_name, xattrs
 from ._table import Table, typed
@@ -36,6 +37,16 @@ class Snapshot(NamedTuple):
     created: datetime
     #: What deleting it gives back, once no earlier snapshot is left.
     held_bytes: int
+
+
+class Usage(NamedTuple):
+    """How much a directory holds."""
+
+    #: Everything but directories, each once however many names it has.
+    files: int = 0
+    directories: int = 0
+    #: The sizes of those files.
+    bytes: int = 0
 
 
 class Volume(ABC, Generic[P]):
@@ -149,6 +160,15 @@ class Volume(ABC, Generic[P]):
     def remove(self, path: AnyPath) -> None:
         """Deletes a file."""
 
+    def du(self, path: AnyPath = ".") -> Usage:
+        """What `find` would count from a directory, which itself is counted too."""
+        return Usage(*map(sum, zip(*self.du_by_user(path).values(), strict=True)))
+
+    def du_by_user(self, path: AnyPath = ".") -> dict[int, Usage]:
+        """The same, by the owner's number."""
+        by_user = _native.du(*self._index_at(path))
+        return {uid: Usage(*fields) for uid, fields in by_user.items()}
+
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""
         _native.create_snapshot(self._index(), name)
@@ -160,6 +180,22 @@ class Volume(ABC, Generic[P]):
     def delete_snapshot(self, name: str) -> None:
         """Frees the space that no other snapshot uses. Through a mount, only root may."""
         _native.delete_snapshot(self._index(), name)
+
+    def changes(
+        self,
+        since: str,
+        query: str | Tags | None = None,
+        *,
+        until: str | None = None,
+        follow: bool = False,
+        directory_times: bool = False,
+        timeout: float | None = None,
+    ) -> Changes[P]:
+        """What has changed since a snapshot, up to another or to the present, as `shoal changes` lists it.
+
+        With `follow` it never ends. With `timeout`, it raises TimeoutError if the next change takes more seconds than that.
+        """
+        return Changes(_native.Changes(self._index(), (since, until, follow), query, directory_times, timeout), self._paths())
 
     @abstractmethod
     def open_snapshot(self, name: str) -> Self:
@@ -181,6 +217,10 @@ class Volume(ABC, Generic[P]):
 
     def _under(self, path: AnyPath | None) -> int | None:
         return None if path is None else self._directory(path)
+
+    def _index_at(self, path: AnyPath) -> tuple[Index, int]:
+        """Whom to ask about a directory, and its inode number."""
+        return self._index(), self._directory(path)
 
     def _write_all(self, files: Files, skip_existing: bool) -> int:
         written = 0

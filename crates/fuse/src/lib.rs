@@ -93,7 +93,7 @@ use shoal_node::Node;
 use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
-pub use crate::control::{counts, paths_of, query, query_after, retag, search, status};
+pub use crate::control::{changes, counts, du, paths_of, query, query_after, retag, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
@@ -106,7 +106,7 @@ use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
 use crate::rings::Rings;
 pub use crate::sentinel::abort_if_abandoned;
-pub use crate::snapshots::{create_snapshot, delete_snapshot, snapshots};
+pub use crate::snapshots::{create_snapshot, delete_snapshot, is_in_snapshots, snapshots};
 use crate::warden::Warden;
 pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 

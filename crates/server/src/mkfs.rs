@@ -31,6 +31,7 @@ pub async fn mkfs_for(
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
     let mut state = State::new(volume.labels().copied());
+    state.features.set_release(&env.release());
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();
@@ -38,6 +39,7 @@ pub async fn mkfs_for(
     let areas = [carve(checkpoint::area_for(SECTOR)), carve(checkpoint::area_for(SECTOR))];
     let mut writer = BlockWriter::new(&volume, Arc::new(Area::new(carve(SECTOR))), Packing::Aligned);
     let root = Inode { uid, gid, ..Inode::new(FileType::Directory, 0o755, env.wall_time()) };
+    state.features.totals_mut().expect("a new volume has them").sums.add_inode(Ino::ROOT, &root);
     let (key, root) = (Key::inode(Ino::ROOT).encode(), root.encode());
     let mut tree = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
     tree.push(&key, Some(&root)).await?;

@@ -13,6 +13,7 @@ mod crowds;
 mod declarations;
 mod deleting;
 mod failover;
+mod feed;
 mod fencing;
 mod filling;
 mod followers;
@@ -41,6 +42,7 @@ mod spread;
 mod stores;
 mod streams;
 mod takeovers;
+mod upgrades;
 mod walks;
 mod witnesses;
 
