@@ -55,7 +55,7 @@ settings! {
     /// leader's. A leader with a shorter one than its predecessor first waits out the leases which that gave.
     #[serde(with = "humantime_serde")]
     lease: Duration = ms(3500),
-    /// How often nodes renew their leases, and servers look at one another.
+    /// How often servers look at one another, and nodes renew their leases. They may do that about half as often.
     #[serde(with = "humantime_serde")]
     heartbeat: Duration = ms(250),
     /// A standby takes over when the leader hasn't touched the first disk for this long, or another disk
@@ -214,6 +214,12 @@ settings! {
     test_misdeed: Misdeed = Misdeed::None,
 }
 
+/// A node leaves out every other heartbeat, if its lease outlasts a dozen. It waits a little more, so that a sync which
+/// comes every four takes the next one along.
+pub fn longest_between_heartbeats(heartbeat: Duration, lease: Duration) -> Duration {
+    if lease >= 12 * heartbeat { heartbeat * 9 / 4 } else { heartbeat }
+}
+
 /// What a helping server can be made to get wrong. The leader must notice each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -268,6 +274,11 @@ pub struct BadSetting {
 impl Settings {
     /// A rate that is never reached.
     pub const NEVER: u64 = 1_000_000_000;
+
+    /// A node that hasn't been heard for longer may well be dead.
+    pub fn longest_silence(&self) -> Duration {
+        longest_between_heartbeats(self.heartbeat, self.lease) + self.heartbeat
+    }
 
     /// With no more in an inode than the format allows.
     #[must_use]

@@ -229,6 +229,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
+        state.beat_along();
         Ok(state.link.call(Call::Commit(commit, volume.progress(), directories, sizes), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {

@@ -7,6 +7,7 @@
 //!
 //! An operation that finds all it needs finishes within one poll, on the caller's thread.
 
+mod beats;
 mod changes;
 mod commit;
 mod cut_off;

@@ -35,6 +35,7 @@ pub struct Link {
     pub lock_servers: LockServers,
     /// When this connection last gave us anything.
     pub last_heard: Instant,
+    pub last_heartbeat: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,
 }
@@ -187,6 +188,7 @@ impl Link {
 
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
+        self.link.last_heartbeat = self.env.now();
         self.tell_of_return();
         self.note_absences();
         self.help_to_upgrade();

@@ -105,8 +105,10 @@ impl LockServers {
         }
     }
 
-    /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+    /// With no connection there is nobody to tell: the next hello says what we hold. If they `may_wait`, they go to the
+    /// leader with our next message, which is a heartbeat at the latest.
+    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool, may_wait: bool) {
+        let send = if may_wait && self.map.is_none() { Self::queue } else { Self::send };
         for place in 0..self.connections.len() {
             let Some(Connection { seen, .. }) = self.connections[place] else { continue };
             let parts: Vec<KeyRange> = match &self.map {
@@ -115,7 +117,7 @@ impl LockServers {
             };
             let mut releases = parts.into_iter().map(|range| Release { range, keep_shared, seen });
             while releases.len() > 0 {
-                self.send(place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
+                send(self, place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
             }
         }
     }

@@ -323,7 +323,7 @@ fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
 /// Sends heartbeats, and does what only needs time to pass.
 pub async fn keep_house(core: Arc<Core>) {
     let Core { env, settings, signals, volume, .. } = &*core;
-    let beating = async {
+    let tidying = async {
         loop {
             core.with(|state| state.troubles.asleep_since = Some(env.now()));
             env.sleep(core.with(|state| state.heartbeat_interval())).await;
@@ -337,7 +337,10 @@ pub async fn keep_house(core: Arc<Core>) {
                 let _ = volume.reach(core.with(|state| state.news.last_disk)).await;
                 let _ = try_join_all(volume.disks().map(|disk| disk.lead())).await;
                 join_all(volume.disks().map(|disk| disk.until_unclogged())).await;
-                core.with(|state| state.doubts_disks = false);
+                core.with(|state| {
+                    state.doubts_disks = false;
+                    state.beat_along()
+                });
                 signals.progress.raise();
             }
             core.with(|state| {
@@ -346,7 +349,6 @@ pub async fn keep_house(core: Arc<Core>) {
                     state.end(Ending::Failed(failure.into()));
                 }
                 if state.link.is_connected() && state.ending.is_none() {
-                    drop(state.heartbeat());
                     state.return_idle_reserve();
                 }
                 state.shed_locks();
@@ -372,5 +374,5 @@ pub async fn keep_house(core: Arc<Core>) {
             env.sleep(if left.is_zero() { settings.heartbeat } else { left }).await;
         }
     };
-    futures::join!(beating, expiring, lapsing);
+    futures::join!(crate::beats::keep_beating(&core), tidying, expiring, lapsing);
 }

@@ -431,14 +431,16 @@ impl State {
             .map(|(start, lock)| start.clone()..lock.end.clone());
         let unused = self.unused(idle);
         self.locks.shed.extend(unused.iter().map(|keys| (keys.start.ino, now)));
-        self.release(&unused, false);
+        let is_fresh = |keys: &KeyRange| self.locks.at(&keys.start).is_some_and(|lock| lock.is_fresh);
+        let may_wait = unused.iter().all(is_fresh);
+        self.release(&unused, false, may_wait);
         self.locks.held_before = self.locks.held.len();
         self.locks.wishes.forget_older_than(long, now);
         self.locks.shed.retain(|_, since| now - *since < long);
     }
 
     /// Nothing in `ranges` is uncommitted, and nothing that the release forbids is pinned or promised.
-    fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+    fn release(&mut self, ranges: &[KeyRange], keep_shared: bool, may_wait: bool) {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
             self.let_moves_go(keys);
@@ -452,6 +454,6 @@ impl State {
                 }
             }
         }
-        self.link.lock_servers.release(ranges, keep_shared);
+        self.link.lock_servers.release(ranges, keep_shared, may_wait);
     }
 }

@@ -99,7 +99,7 @@ impl State {
         if self.locks.at(&spared.end).is_some() && self.locks.at(&spared.start).is_some() {
             self.env.mark(Mark::LockSplit);
         }
-        self.release(&[spared], keep_shared);
+        self.release(&[spared], keep_shared, false);
     }
 
     /// True if nothing in `keys` is uncommitted. If something is, it soon won't be.

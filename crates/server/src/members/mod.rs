@@ -186,7 +186,7 @@ pub async fn watch(
         let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
-            let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
+            let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > settings.longest_silence();
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
         members.locks.tick(silent).await;

@@ -130,7 +130,7 @@ impl Spreader {
     fn silent(&self) -> Vec<Incarnation> {
         let (roster, now) = (self.members.roster.lock(), self.env.now());
         let silent =
-            roster.seats.iter().filter(|(_, seat)| now - seat.last_heard > 2 * self.settings.heartbeat);
+            roster.seats.iter().filter(|(_, seat)| now - seat.last_heard > self.settings.longest_silence());
         silent.map(|(who, _)| *who).collect()
     }
 

@@ -263,8 +263,10 @@ fn the_locks_are_spread_by_many_requests_and_come_back_when_those_are_over() {
         for (before, now) in before.servers.iter().zip(&after.servers) {
             let has_role =
                 after.lock_servers.iter().any(|it| it.address == now.address) || now.address == after.leader;
-            assert_eq!(now.jobs_done == before.jobs_done, has_role);
+            assert!(!has_role || now.jobs_done == before.jobs_done);
         }
+        let jobs = |status: &Status| status.servers.iter().map(|it| it.jobs_done).sum::<u64>();
+        assert!(jobs(&after) > jobs(&before) + 10);
         assert!(!is_spread_after(SECOND, 120).await);
     });
 }
