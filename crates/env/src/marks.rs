@@ -217,6 +217,12 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    /// A node has done what a program asked for through its ring.
+    RingAnswered,
+    BytesScrubbed,
+    /// A page didn't match, and was looked for in a later catalog.
+    ScrubReadAgain,
+    ScrubEnded,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

@@ -69,3 +69,8 @@ fn backup() {
 fn totals() {
     run("totals", NO_TIMED_COMMITS);
 }
+
+#[test]
+fn operator() {
+    run("operator", "");
+}

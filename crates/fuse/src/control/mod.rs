@@ -10,6 +10,7 @@
 mod client;
 mod conversation;
 mod covers;
+mod hold;
 mod seats;
 mod witness;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
+use shoal_format::snapshot::Snapshot;
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
@@ -24,6 +26,7 @@ use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 pub(crate) use self::client::explain_refusal;
 pub use self::client::{changes, counts, du, paths_of, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
+pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
 
 /// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
@@ -54,6 +57,8 @@ enum Ask {
     Paths(Vec<Ino>),
     Changes(ChangeQuery),
     Du,
+    /// See [`hold`].
+    Hold,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +93,7 @@ enum Told {
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
     Changes(Vec<Changed>),
     Amounts(shoal_node::ByUser),
+    Held(Box<Snapshot>),
 }
 
 impl Told {

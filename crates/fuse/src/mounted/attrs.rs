@@ -31,7 +31,10 @@ impl Mounted {
         self.node.note_caller(ino, asker.thread);
         self.before_passing(asker, ino).await?;
         let mut found = self.node.glance(ino).await;
-        if found.as_ref().is_ok_and(Attr::is_partial) && !outside::is_calling(asker.thread) {
+        if found.as_ref().is_ok_and(Attr::is_partial)
+            && !outside::is_calling(asker.thread)
+            && !self.rings.is_passing(asker)
+        {
             found = Box::pin(self.node.stat_busy(ino)).await;
         }
         self.resizers.outwait(self.node.env(), ino, asker.thread).await;
@@ -145,6 +148,9 @@ impl Mounted {
     pub async fn get_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         if name == crate::VOLUME_XATTR.to_bytes() {
             return Ok(self.terms.options.volume.clone().into());
+        }
+        if name == crate::options::ACCESS_XATTR.to_bytes() {
+            return Ok(self.terms.options.access.clone().into());
         }
         if name == shoal_ring::ADDRESS_XATTR.to_bytes() {
             // A call in a ring returns before it is committed.
