@@ -15,7 +15,7 @@ pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::features::Outdated;
 use crate::file_lock::{FileLock, LockCall};
-use crate::item::{Stamp, Stamps};
+use crate::item::{OwnStamp, Stamp, Watch};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -210,9 +210,11 @@ pub enum ToServer {
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
     /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    /// If it only tells of a change: [`Reply::Done`], or [`Reply::Busy`] if it must tell again.
     Tally {
         id: u64,
         dir: Ino,
+        own: OwnStamp,
     },
     /// The node's own stamp, or `None` if that is as committed. If it `is_final`, it stays so until the next grant of that lock.
     Stamp {
@@ -301,6 +303,9 @@ pub enum ToNode {
     /// Answered by [`ToServer::Stamp`].
     StampWanted(Ticket),
     Pong,
+    Watch(Watch),
+    /// Answered by [`ToServer::Stamp`].
+    WatchEnded(Ticket),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -426,6 +431,7 @@ impl ToNode {
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
+            ToNode::Watch(_) | ToNode::WatchEnded(_) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -499,6 +505,8 @@ pub enum Call {
     LongItems { done: Vec<Key> },
     /// [`Reply::SnapshotList`].
     ManageSnapshots(snapshot::Request),
+    /// For a standby's cache: blocks that a commit is writing, or their fronts. [`Reply::Done`].
+    Cache(Vec<(Ptr, Bytes)>),
     /// [`Reply::Totals`].
     Totals(crate::totals::Request),
 }
@@ -529,6 +537,8 @@ pub struct Matching {
     pub most: usize,
     /// Whether their inodes will be read.
     pub trails: bool,
+    /// If outlines will do for that: the directory that is searched, and any further ones whose outlines are needed.
+    pub outlines: Option<(Ino, Vec<Ino>)>,
 }
 
 impl Matching {
@@ -550,8 +560,8 @@ impl Matching {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Matched {
-    /// The leader hasn't made sure that it still leads. The node must, by asking the disk.
-    pub term: Term,
+    /// Unless the server has made sure that this term is the latest. The node then must, by asking the disk.
+    pub unconfirmed: Option<Term>,
     /// In order.
     pub inos: Vec<Ino>,
     /// No other match is at or below this. `None` if there is no other at all.
@@ -559,6 +569,8 @@ pub struct Matched {
     pub view: View,
     /// To each of their inodes in that view, or to none.
     pub trails: Vec<Trail>,
+    /// In place of the trails: the outline of each that exists, and those of any directories above them.
+    pub outlines: Vec<(Ino, Option<Bytes>)>,
     pub cost: Cost,
 }
 
@@ -605,7 +617,8 @@ pub enum Reply {
     /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
-    Stamps(Stamps),
+    /// All of a directory's, as one.
+    Stamps(Stamp),
     /// Try again later.
     Busy,
     Done,
