@@ -33,7 +33,7 @@ pub const LANE: Lane = Lane::Transfer(0);
 const DIGEST_BYTES: u64 = 10;
 /// Of a backlog, only the newest so many commits are kept.
 const MAX_COMMITS: u64 = 8192;
-/// Merged pages are read in so many groups at a time, each of which takes this long at least. That comes to 100 MB or
+/// Merged pages of each [`Age`] are read in so many groups at a time, each of which takes this long at least. That comes to 100 MB or
 /// 50,000 digests a second, which leaves the link and the stores to the searches.
 const GROUPS: usize = 8;
 const GROUP_TIME: Duration = Duration::from_millis(10);
@@ -46,6 +46,14 @@ enum Leaves {
     None,
     Digests,
     Whole,
+}
+
+/// Most searches are for new files, whose pages must not queue behind the whole volume's.
+#[derive(Clone, Copy)]
+enum Age {
+    Unmerged,
+    New,
+    Old,
 }
 
 /// A tree stays in memory for as long as this does.
@@ -63,13 +71,14 @@ struct Fetcher {
     env: Env,
     volume: Volume,
     bytes: u64,
-    groups: Arc<Semaphore>,
+    /// For new trees, and for old ones.
+    groups: [Arc<Semaphore>; 2],
 }
 
 impl Resident {
     pub fn new(env: &Env, settings: &Settings, volume: Volume, last_commit: CommitNo) -> Self {
         let (env, bytes, groups) =
-            (env.clone(), 3 * settings.server_cache_bytes, Arc::new(Semaphore::new(GROUPS)));
+            (env.clone(), 3 * settings.server_cache_bytes, [GROUPS; 2].map(Semaphore::new).map(Arc::new));
         Self {
             fetcher: Arc::new(Fetcher { env, volume, bytes, groups }),
             logs: Mutex::new((last_commit, Default::default())),
@@ -113,15 +122,15 @@ impl Resident {
                 let trees = if is_wanted() { choose(&published, self.fetcher.bytes) } else { Vec::new() };
                 (trees, [main.floor.next(), published.first_chunk().unwrap_or(last_commit.next())])
             };
-            let same = Vec::from_iter(trees.iter().filter_map(|tree| kept.remove_entry(tree)));
+            let same = Vec::from_iter(trees.iter().filter_map(|(tree, _)| kept.remove_entry(tree)));
             // New trees share most of their pages with those that they replace.
             let replaced = Arc::new(Mutex::new(std::mem::replace(&mut kept, same.into_iter().collect())));
-            for (root, leaves) in trees {
+            for ((root, leaves), age) in trees {
                 kept.entry((root, leaves)).or_insert_with(|| -> Kept {
                     let (fetcher, replaced) = (self.fetcher.clone(), replaced.clone());
                     self.fetcher
                         .env
-                        .start(LANE, async move { (fetcher.tree(root, leaves, true).await, replaced).0 })
+                        .start(LANE, async move { (fetcher.tree(root, leaves, age).await, replaced).0 })
                 });
             }
             let logs = &mut self.logs.lock().1;
@@ -131,19 +140,30 @@ impl Resident {
 }
 
 /// The merged trees. Digests get a quarter of the memory, and so do the leaves of the index.
-fn choose(published: &Published, bytes: u64) -> Vec<(Ptr, Leaves)> {
+fn choose(published: &Published, bytes: u64) -> Vec<((Ptr, Leaves), Age)> {
+    // For a tree that takes so much together with all newer ones.
+    let judge = |root, leaves, taken| {
+        (
+            (root, if taken <= bytes / 4 { leaves } else { Leaves::None }),
+            if taken <= bytes / 32 { Age::New } else { Age::Old },
+        )
+    };
     let (Catalog { main, files, .. }, mut trees, mut taken) = (&published.state.catalog, Vec::new(), 0);
     for file in files.iter().rev().skip(published.chunks()) {
         // They take about twice as much uncompressed.
         taken += 2 * file.bodies().flatten().map(|segment| segment.space.bytes()).sum::<u64>();
-        let leaves = if taken <= bytes / 4 { Leaves::Whole } else { Leaves::None };
-        trees.extend(file.bodies().flatten().map(|segment| (segment.part.root, leaves)));
+        trees.extend(file.bodies().flatten().map(|segment| judge(segment.part.root, Leaves::Whole, taken)));
     }
-    let oldest = published.state.accounts.next_ino.0.saturating_sub(bytes / 4 / DIGEST_BYTES);
     for shard in main.shards.iter().rev() {
-        let leaves = if shard.keys.start.ino.0 >= oldest { Leaves::Digests } else { Leaves::None };
+        let files = published.state.accounts.next_ino.0.saturating_sub(shard.keys.start.ino.0);
         let middle = shard.middle.filter(|middle| !middle.has_only_names).map(|middle| middle.root);
-        trees.extend(shard.root.into_iter().chain(middle).map(|root| (root, leaves)));
+        trees.extend(
+            shard
+                .root
+                .into_iter()
+                .chain(middle)
+                .map(|root| judge(root, Leaves::Digests, files.saturating_mul(DIGEST_BYTES))),
+        );
     }
     trees
 }
@@ -169,17 +189,17 @@ impl Fetcher {
         let fetcher = self.clone();
         self.env.start(LANE, async move {
             let _ = shoal_tree::fetch_top(&fetcher.volume, root, space).await;
-            fetcher.tree(root, leaves, false).await
+            fetcher.tree(root, leaves, Age::Unmerged).await
         })
     }
 
-    async fn tree(&self, root: Ptr, leaves: Leaves, is_paced: bool) -> Vec<Pin> {
+    async fn tree(&self, root: Ptr, leaves: Leaves, age: Age) -> Vec<Pin> {
         let (mut all, mut ptrs, mut expected) = (Vec::new(), vec![root], None);
         while !ptrs.is_empty() {
-            let mut pages = self.pin(std::mem::take(&mut ptrs), Leaves::None, is_paced).await;
+            let mut pages = self.pin(std::mem::take(&mut ptrs), Leaves::None, age).await;
             pages.retain(|page| expected.is_none() || level_of(page) == expected);
             if pages.first().and_then(level_of) == Some(1) {
-                let each = Vec::from_iter(pages.iter().map(|page| self.leaves_of(page, leaves, is_paced)));
+                let each = Vec::from_iter(pages.iter().map(|page| self.leaves_of(page, leaves, age)));
                 stream::iter(each).buffer_unordered(GROUPS).count().await;
             } else {
                 for (level, children) in pages.iter().filter_map(children) {
@@ -193,7 +213,7 @@ impl Fetcher {
     }
 
     /// They hang from the page above them, so a tree that shares that page has them at no cost.
-    async fn leaves_of(&self, page: &Pin, leaves: Leaves, is_paced: bool) {
+    async fn leaves_of(&self, page: &Pin, leaves: Leaves, age: Age) {
         if leaves == Leaves::None {
             *page.below.lock() = None;
         } else if page.below.lock().is_none() {
@@ -201,20 +221,22 @@ impl Fetcher {
             if leaves == Leaves::Digests {
                 ptrs.retain(|leaf| leaf.front > 0);
             }
-            let pins = self.pin(ptrs, leaves, is_paced).await;
+            let pins = self.pin(ptrs, leaves, age).await;
             *page.below.lock() = Some(pins);
         }
     }
 
     /// Those of `ptrs` that can be read, and that there is room for. With [`Leaves::None`] they are inner pages.
-    async fn pin(&self, mut ptrs: Vec<Ptr>, leaves: Leaves, is_paced: bool) -> Vec<Pin> {
+    async fn pin(&self, mut ptrs: Vec<Ptr>, leaves: Leaves, age: Age) -> Vec<Pin> {
         let mut pins = self.take_pinned(&mut ptrs, leaves);
         let groups = ptrs.chunks(if leaves == Leaves::Digests { GROUP_DIGESTS } else { GROUP_PAGES });
         let groups = Vec::from_iter(groups.map(async |group| {
-            if !is_paced {
-                return self.read(group.to_vec(), leaves).await;
-            }
-            let turn = self.groups.clone().acquire_owned().await;
+            let groups = match age {
+                Age::Unmerged => return self.read(group.to_vec(), leaves).await,
+                Age::New => &self.groups[0],
+                Age::Old => &self.groups[1],
+            };
+            let turn = groups.clone().acquire_owned().await;
             let pause = self.env.sleep(GROUP_TIME);
             let pins = self.read(group.to_vec(), leaves).await;
             self.env.detach(LANE, async move { drop((pause.await, turn)) });
