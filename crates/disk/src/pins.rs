@@ -3,7 +3,7 @@
 //! A pin is only a copy. It keeps nothing on the disk from being freed or reused.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -30,7 +30,8 @@ pub struct Pinned {
     ptr: Ptr,
     pub contents: Bytes,
     /// Further blocks that stay for as long as this one does.
-    pub below: Mutex<Option<Vec<Pin>>>,
+    pub below: Mutex<Vec<Pin>>,
+    pub has_all_below: AtomicBool,
 }
 
 impl Default for Pins {
@@ -56,7 +57,8 @@ impl Pins {
             self.bytes.fetch_add(contents.len() as u64 + OVERHEAD, Relaxed);
             // A copy, since the original may be a part of a longer read.
             let contents = Bytes::copy_from_slice(contents);
-            let pin = Arc::new(Pinned { all: self.clone(), ptr, contents, below: Mutex::default() });
+            let (below, has_all_below) = Default::default();
+            let pin = Arc::new(Pinned { all: self.clone(), ptr, contents, below, has_all_below });
             *place = Arc::downgrade(&pin);
             pin
         })
@@ -90,7 +92,7 @@ mod tests {
         let pins = Arc::new(Pins::default());
         let [above, below] = [1, 2].map(|sum| Ptr { addr: DiskAddr(0), len: 1, front: 0, sum });
         let [first, second] = [(); 2].map(|()| pins.add(above, b"above"));
-        *first.below.lock() = Some(vec![pins.add(below, b"below")]);
+        first.below.lock().push(pins.add(below, b"below"));
         drop(first);
         assert_eq!(
             (&pins.get(below).unwrap().contents[..], pins.bytes()),

@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -33,11 +34,11 @@ pub const LANE: Lane = Lane::Transfer(0);
 const DIGEST_BYTES: u64 = 10;
 /// Of a backlog, only the newest so many commits are kept.
 const MAX_COMMITS: u64 = 8192;
-/// Merged pages of each [`Age`] are read in so many groups at a time, each of which takes this long at least. That comes to 100 MB or
+/// Merged pages of each [`Age`] are read in so many groups at a time, each of which takes this long at least. That comes to 150 MB or
 /// 50,000 digests a second, which leaves the link and the stores to the searches.
 const GROUPS: usize = 8;
 const GROUP_TIME: Duration = Duration::from_millis(10);
-const GROUP_PAGES: usize = 8;
+const GROUP_PAGES: usize = 12;
 const GROUP_DIGESTS: usize = 64;
 
 /// How much of a tree's leaves is kept.
@@ -51,13 +52,25 @@ enum Leaves {
 /// Most searches are for new files, whose pages must not queue behind the whole volume's.
 #[derive(Clone, Copy)]
 enum Age {
-    Unmerged,
+    /// With what may be read in one piece.
+    Unmerged(Option<Extent>),
     New,
     Old,
 }
 
 /// A tree stays in memory for as long as this does.
-type Kept = Task<Vec<Pin>>;
+struct Kept {
+    pages: Arc<Pages>,
+    _fetching: Task<()>,
+}
+
+/// What has been fetched of a tree.
+#[derive(Default)]
+struct Pages {
+    pins: Mutex<Vec<Pin>>,
+    /// Those of the trees that it may have replaced, until it has taken the pages that it shares with them.
+    inherited: Mutex<Option<Arc<[Pin]>>>,
+}
 
 pub struct Resident {
     fetcher: Arc<Fetcher>,
@@ -94,12 +107,15 @@ impl Resident {
             let Record::Committed { commit, .. } = record else { continue };
             *last = last.next();
             if let Some(run) = commit.run.as_ref().filter(|_| is_wanted) {
-                runs.insert(*last, self.fetcher.keep_log(run.root, Leaves::Digests, None));
+                runs.insert(*last, self.fetcher.keep(run.root, Leaves::Digests, Age::Unmerged(None), None));
             }
             if let Some(Segment { part, space, .. }) =
                 commit.chunk.as_ref().filter(|_| is_wanted).map(|it| &it.segment)
             {
-                chunks.insert(*last, self.fetcher.keep_log(part.root, Leaves::Whole, space.iter().next()));
+                chunks.insert(
+                    *last,
+                    self.fetcher.keep(part.root, Leaves::Whole, Age::Unmerged(space.iter().next()), None),
+                );
             }
             let too_old = CommitNo(last.0.saturating_sub(MAX_COMMITS));
             drop((runs.remove(&too_old), chunks.remove(&too_old)));
@@ -123,20 +139,31 @@ impl Resident {
                 (trees, [main.floor.next(), published.first_chunk().unwrap_or(last_commit.next())])
             };
             let same = Vec::from_iter(trees.iter().filter_map(|(tree, _)| kept.remove_entry(tree)));
-            // New trees share most of their pages with those that they replace.
-            let replaced = Arc::new(Mutex::new(std::mem::replace(&mut kept, same.into_iter().collect())));
+            let inherited = bequest(std::mem::replace(&mut kept, same.into_iter().collect()).into_values());
             for ((root, leaves), age) in trees {
-                kept.entry((root, leaves)).or_insert_with(|| -> Kept {
-                    let (fetcher, replaced) = (self.fetcher.clone(), replaced.clone());
-                    self.fetcher
-                        .env
-                        .start(LANE, async move { (fetcher.tree(root, leaves, age).await, replaced).0 })
-                });
+                let keep = || self.fetcher.keep(root, leaves, age, Some(inherited.clone()));
+                kept.entry((root, leaves)).or_insert_with(keep);
             }
             let logs = &mut self.logs.lock().1;
             logs.iter_mut().zip(firsts).for_each(|(logs, first)| *logs = logs.split_off(&first));
         }
     }
+}
+
+/// All that these trees hold, each page once. Their fetching ends, or a slow store would have it pile up.
+fn bequest(replaced: impl Iterator<Item = Kept>) -> Arc<[Pin]> {
+    let (mut pins, mut earlier) = (Vec::new(), Vec::<Arc<[Pin]>>::new());
+    for Kept { pages, .. } in replaced {
+        let inherited = pages.inherited.lock().take();
+        earlier.extend(inherited.filter(|pins| !earlier.iter().any(|known| Arc::ptr_eq(known, pins))));
+        pins.append(&mut pages.pins.lock());
+    }
+    if !earlier.is_empty() {
+        pins.extend(earlier.concat());
+        pins.sort_unstable_by_key(Arc::as_ptr);
+        pins.dedup_by(|a, b| Arc::ptr_eq(a, b));
+    }
+    pins.into()
 }
 
 /// The merged trees. Digests get a quarter of the memory, and so do the leaves of the index.
@@ -184,22 +211,32 @@ fn level_of(page: &Pin) -> Option<u8> {
 }
 
 impl Fetcher {
-    /// `space` is what may be read in one piece.
-    fn keep_log(self: &Arc<Self>, root: Ptr, leaves: Leaves, space: Option<Extent>) -> Kept {
-        let fetcher = self.clone();
-        self.env.start(LANE, async move {
-            let _ = shoal_tree::fetch_top(&fetcher.volume, root, space).await;
-            fetcher.tree(root, leaves, Age::Unmerged).await
-        })
+    fn keep(self: &Arc<Self>, root: Ptr, leaves: Leaves, age: Age, inherited: Option<Arc<[Pin]>>) -> Kept {
+        let pages = Arc::new(Pages { inherited: Mutex::new(inherited), ..Pages::default() });
+        let (fetcher, fetched) = (self.clone(), pages.clone());
+        Kept {
+            pages,
+            _fetching: self.env.start(LANE, async move { fetcher.tree(root, leaves, age, &fetched).await }),
+        }
     }
 
-    async fn tree(&self, root: Ptr, leaves: Leaves, age: Age) -> Vec<Pin> {
-        let (mut all, mut ptrs, mut expected) = (Vec::new(), vec![root], None);
+    async fn tree(&self, root: Ptr, leaves: Leaves, age: Age, Pages { pins, inherited }: &Pages) {
+        if let Age::Unmerged(space) = age {
+            let _ = shoal_tree::fetch_top(&self.volume, root, space).await;
+        }
+        let (mut ptrs, mut expected) = (vec![root], None);
         while !ptrs.is_empty() {
-            let mut pages = self.pin(std::mem::take(&mut ptrs), Leaves::None, age).await;
+            let (first, shared) = (pins.lock().len(), self.take_pinned(&mut ptrs, Leaves::None));
+            pins.lock().extend(shared);
+            inherited.lock().take_if(|_| expected == Some(1) && leaves == Leaves::None);
+            // The upper pages are few, and every search needs them.
+            let urgency = if matches!(age, Age::Old) && expected != Some(1) { Age::New } else { age };
+            self.pin(std::mem::take(&mut ptrs), Leaves::None, urgency, pins).await;
+            let mut pages = pins.lock().get(first..).unwrap_or_default().to_vec();
             pages.retain(|page| expected.is_none() || level_of(page) == expected);
             if pages.first().and_then(level_of) == Some(1) {
-                let each = Vec::from_iter(pages.iter().map(|page| self.leaves_of(page, leaves, age)));
+                let each = Vec::from_iter(pages.iter().filter_map(|page| self.leaves_of(page, leaves, age)));
+                *inherited.lock() = None;
                 stream::iter(each).buffer_unordered(GROUPS).count().await;
             } else {
                 for (level, children) in pages.iter().filter_map(children) {
@@ -207,43 +244,45 @@ impl Fetcher {
                     ptrs.extend(children);
                 }
             }
-            all.extend(pages);
         }
-        all
+        *inherited.lock() = None;
     }
 
-    /// They hang from the page above them, so a tree that shares that page has them at no cost.
-    async fn leaves_of(&self, page: &Pin, leaves: Leaves, age: Age) {
+    /// Takes the leaves that are pinned already, and gives the work of fetching the rest. They hang from the page above them,
+    /// so a tree that shares that page has them at no cost.
+    fn leaves_of(&self, page: &Pin, leaves: Leaves, age: Age) -> Option<impl Future<Output = ()>> {
         if leaves == Leaves::None {
-            *page.below.lock() = None;
-        } else if page.below.lock().is_none() {
-            let (_, mut ptrs) = children(page).unwrap_or_default();
-            if leaves == Leaves::Digests {
-                ptrs.retain(|leaf| leaf.front > 0);
-            }
-            let pins = self.pin(ptrs, leaves, age).await;
-            *page.below.lock() = Some(pins);
+            page.has_all_below.store(false, Relaxed);
+            *page.below.lock() = Vec::new();
+            return None;
         }
+        let (_, mut ptrs) = Some(page).filter(|page| !page.has_all_below.load(Relaxed)).and_then(children)?;
+        ptrs.retain(|leaf| leaves == Leaves::Whole || leaf.front > 0);
+        let shared = self.take_pinned(&mut ptrs, leaves);
+        *page.below.lock() = shared;
+        Some(async move {
+            self.pin(ptrs, leaves, age, &page.below).await;
+            page.has_all_below.store(true, Relaxed);
+        })
     }
 
-    /// Those of `ptrs` that can be read, and that there is room for. With [`Leaves::None`] they are inner pages.
-    async fn pin(&self, mut ptrs: Vec<Ptr>, leaves: Leaves, age: Age) -> Vec<Pin> {
-        let mut pins = self.take_pinned(&mut ptrs, leaves);
+    /// Adds those of `ptrs` that can be read, and that there is room for. With [`Leaves::None`] they are inner pages.
+    async fn pin(&self, ptrs: Vec<Ptr>, leaves: Leaves, age: Age, pins: &Mutex<Vec<Pin>>) {
         let groups = ptrs.chunks(if leaves == Leaves::Digests { GROUP_DIGESTS } else { GROUP_PAGES });
         let groups = Vec::from_iter(groups.map(async |group| {
-            let groups = match age {
-                Age::Unmerged => return self.read(group.to_vec(), leaves).await,
-                Age::New => &self.groups[0],
-                Age::Old => &self.groups[1],
+            let turn = match age {
+                Age::Unmerged(_) => None,
+                Age::New => Some(self.groups[0].clone().acquire_owned().await),
+                Age::Old => Some(self.groups[1].clone().acquire_owned().await),
             };
-            let turn = groups.clone().acquire_owned().await;
-            let pause = self.env.sleep(GROUP_TIME);
-            let pins = self.read(group.to_vec(), leaves).await;
-            self.env.detach(LANE, async move { drop((pause.await, turn)) });
-            pins
+            let turn = turn.map(|turn| (turn, self.env.sleep(GROUP_TIME)));
+            let read = self.read(group.to_vec(), leaves).await;
+            pins.lock().extend(read);
+            if let Some((turn, pause)) = turn {
+                self.env.detach(LANE, async move { drop((pause.await, turn)) });
+            }
         }));
-        pins.extend(stream::iter(groups).buffer_unordered(GROUPS).concat().await);
-        pins
+        stream::iter(groups).buffer_unordered(GROUPS).count().await;
     }
 
     fn take_pinned(&self, ptrs: &mut Vec<Ptr>, leaves: Leaves) -> Vec<Pin> {
