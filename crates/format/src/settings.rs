@@ -55,7 +55,7 @@ settings! {
     /// leader's. A leader with a shorter one than its predecessor first waits out the leases which that gave.
     #[serde(with = "humantime_serde")]
     lease: Duration = ms(3500),
-    /// How often nodes renew their leases, and servers look at one another.
+    /// How often servers look at one another, and nodes renew their leases. They may do that about half as often.
     #[serde(with = "humantime_serde")]
     heartbeat: Duration = ms(250),
     /// A standby takes over when the leader hasn't touched the first disk for this long, or another disk
@@ -125,15 +125,10 @@ settings! {
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
     leader_commits_per_s: u64 = 20,
-    /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
-    /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
-    ///
-    /// Off by default. It gains a quieter leader: 17,000 segments a second in, against 50,000, and with 240 mounts a
-    /// sync's p99 of 57 ms against 97. It is off because it hasn't been shown to pay: a change took 47 ms against 34,
-    /// and 1,000 library nodes made 500,000 files a second against 550,000. Those are single runs of two builds. Turn
-    /// it on, on every server, if the leader's link or processor is the limit and the standbys have room.
-    /// See journal/115-spreading-the-locks.md and journal/129-the-leaders-link.md.
-    leader_locks_per_s: u64 = Settings::NEVER,
+    /// Above this many requests for locks a second, a leader with four standbys or more has about half of them grant the
+    /// locks. A path then costs a round trip for each server that it crosses. 0: always, and every standby. 1G or more: never,
+    /// and a standby so set doesn't offer.
+    leader_locks_per_s: u64 = 5000,
     /// So many inodes in a row have the same lock server. Files that a node makes together should. Only tests change it.
     lock_stripe: u64 = 16 * KIB,
 
@@ -225,6 +220,12 @@ settings! {
     test_misdeed: Misdeed = Misdeed::None,
 }
 
+/// A node leaves out every other heartbeat, if its lease outlasts a dozen. It waits a little more, so that a sync which
+/// comes every four takes the next one along.
+pub fn longest_between_heartbeats(heartbeat: Duration, lease: Duration) -> Duration {
+    if lease >= 12 * heartbeat { heartbeat * 9 / 4 } else { heartbeat }
+}
+
 /// What a helping server can be made to get wrong. The leader must notice each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -279,6 +280,11 @@ pub struct BadSetting {
 impl Settings {
     /// A rate that is never reached.
     pub const NEVER: u64 = 1_000_000_000;
+
+    /// A node that hasn't been heard for longer may well be dead.
+    pub fn longest_silence(&self) -> Duration {
+        longest_between_heartbeats(self.heartbeat, self.lease) + self.heartbeat
+    }
 
     /// With no more in an inode than the format allows.
     #[must_use]

@@ -19,7 +19,7 @@ use shoal_env::{Outbox, Side};
 use shoal_format::item::Watch;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::wire::{LocksHello, Purpose, ToNode, ToServer};
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
@@ -88,14 +88,7 @@ impl LockServers {
 
     /// `None` for a request that is the leader's whoever grants the locks.
     pub fn place_for(&self, request: &ToServer) -> Option<usize> {
-        let ino = match request {
-            ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
-            ToServer::Look { keys, .. } => keys.start.ino,
-            ToServer::Walk { walk, .. } => walk.from,
-            ToServer::Tally { dir, .. } => *dir,
-            ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
-            _ => return None,
-        };
+        let ino = request.subject()?;
         Some(self.map.as_ref().map_or(0, |map| map.place_of(ino)))
     }
 
@@ -117,8 +110,10 @@ impl LockServers {
         }
     }
 
-    /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+    /// With no connection there is nobody to tell: the next hello says what we hold. If they `may_wait`, they go to the
+    /// leader with our next message, which is a heartbeat at the latest.
+    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool, may_wait: bool) {
+        let send = if may_wait && self.map.is_none() { Self::queue } else { Self::send };
         for place in 0..self.connections.len() {
             let Some(Connection { seen, .. }) = self.connections[place] else { continue };
             let parts: Vec<KeyRange> = match &self.map {
@@ -127,7 +122,7 @@ impl LockServers {
             };
             let mut releases = parts.into_iter().map(|range| Release { range, keep_shared, seen });
             while releases.len() > 0 {
-                self.send(place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
+                send(self, place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
             }
         }
     }

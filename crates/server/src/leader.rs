@@ -247,8 +247,9 @@ impl Leader {
             workers: workers.clone(),
             peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
-        let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
+        let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers.clone());
         let spreader = Arc::new(Spreader {
+            workers,
             env: env.clone(),
             settings: settings.clone(),
             heartbeat: heartbeat.clone(),
