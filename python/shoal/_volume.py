@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from datetime import datetime
 from pathlib import PurePath
+from types import EllipsisType
 from typing import TYPE_CHECKING, Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 from . import _native
@@ -47,6 +48,18 @@ class Usage(NamedTuple):
     directories: int = 0
     #: The sizes of those files.
     bytes: int = 0
+
+
+class Quota(NamedTuple):
+    """A limit on what a user owns, or on what a directory holds, and how much of it is used."""
+
+    user: int | None
+    #: Relative, as `set_quota` takes it.
+    tree: str | None
+    files: int
+    bytes: int
+    max_files: int | None
+    max_bytes: int | None
 
 
 class Volume(ABC, Generic[P]):
@@ -168,6 +181,31 @@ class Volume(ABC, Generic[P]):
         """The same, by the owner's number."""
         by_user = _native.du(*self._index_at(path))
         return {uid: Usage(*fields) for uid, fields in by_user.items()}
+
+    def set_quota(
+        self,
+        *,
+        user: int | None = None,
+        tree: AnyPath | None = None,
+        files: int | EllipsisType | None = ...,
+        bytes: int | EllipsisType | None = ...,
+    ) -> None:
+        """Limits a user or a directory. A limit that isn't given stays, and None lifts it. Through a mount, only root may."""
+        if (user is None) == (tree is None) or files is bytes is ...:
+            raise TypeError("give either user or tree, and files or bytes")
+        limits = [(False, None) if limit is ... else (True, limit) for limit in (files, bytes)]
+        try:
+            _native.change_quota(*self._index_at("." if tree is None else tree), user, limits)
+        except OverflowError:
+            raise ValueError("the user or a limit is negative, or too large") from None
+
+    def remove_quota(self, *, user: int | None = None, tree: AnyPath | None = None) -> None:
+        """Raises FileNotFoundError if there is none."""
+        self.set_quota(user=user, tree=tree, files=None, bytes=None)
+
+    def quotas(self) -> list[Quota]:
+        """Your own, and those of the directories that you can enter. Root gets all, from the volume's top."""
+        return [Quota(it[0], os.fsdecode(it[1]) or None, *it[2:]) for it in _native.quotas(self._index())]
 
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""

@@ -36,7 +36,7 @@ mod _native {
         search::{Index, Search},
         snapshots::{create_snapshot, delete_snapshot, snapshots},
         text::{tag_name, xattrs},
-        totals::du,
+        totals::{change_quota, du, quotas},
     };
 
     #[pymodule_export]

@@ -30,6 +30,7 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
         (Verifier::new(subject), Ancestry::default(), Unkept::default());
     let (mut rootless, mut encoded) = (inos.contains(&Ino::ROOT), Vec::new());
 
+    let mut labels = crate::totals::Labels::new(&subject.state);
     let mut next = items.next(Some(tally)).await?;
     while let Some(ino) = next.as_ref().map(|(key, _)| key.ino) {
         let mut file = File { ino, ..File::default() };
@@ -51,6 +52,9 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
         rootless &= ino != Ino::ROOT;
         if tally.is_first_pass() && inode.is_dir() && inode.nlink > 0 {
             ancestry.check(subject, ino, inode.parent, &mut tally.problems).await?;
+        }
+        if tally.is_first_pass() && inode.nlink > 0 {
+            labels.check(subject, ino, inode, &mut tally.problems).await?;
         }
         if tally.is_first_pass() && (inode.nlink == 0 || inode.trimming) {
             unkept.add(subject, ino, &mut tally.problems).await?;

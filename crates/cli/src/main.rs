@@ -23,6 +23,7 @@ mod mkfs;
 mod mount;
 mod paths;
 mod query;
+mod quota;
 mod reach;
 mod run;
 mod search;
@@ -96,6 +97,9 @@ enum Command {
     Tags(tags::Tags),
     /// Count the files, directories and bytes beneath a directory
     Du(du::Du),
+    /// Set, list or remove limits on what a user owns or a directory holds
+    #[command(subcommand)]
+    Quota(quota::Quota),
     /// Make, list or delete snapshots of the whole volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -166,6 +170,7 @@ impl Command {
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
+            Command::Quota(quota) => quota.run(),
             Command::Du(du) => du.run(),
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Changes(changes) => changes.run(),

@@ -131,6 +131,9 @@ pub enum Mark {
     Recounted,
     /// The totals didn't tell how much a directory holds.
     CountedByWalk,
+    QuotaRefused,
+    /// A node took over a directory that a lost one was relabelling.
+    RelabellingAdopted,
     SnapshotMade,
     /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
     SnapshotBytesHeld,

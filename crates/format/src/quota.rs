@@ -7,12 +7,13 @@
 //! file has several names and says that it straddles. Such a file is in the tree of one of its names.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::totals::{Amount, Line};
-use crate::{Incarnation, Ino};
+use crate::{CommitNo, Incarnation, Ino};
 
 /// At least one is set.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,6 +104,8 @@ pub struct Quota {
     pub used: Amount,
     /// As in [`Top`].
     pub outer: Ino,
+    /// Some of what the tree holds has yet to be relabelled, and isn't counted.
+    pub is_filling: bool,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -126,4 +129,45 @@ impl Table {
             self.0.entry(subject).and_modify(|quota| quota.used += amount);
         }
     }
+}
+
+/// How the quotas stand, as the [news](crate::wire::News) has it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// The last commit that it counts.
+    pub upto: CommitNo,
+    pub is_any_relabelling: bool,
+    /// In order of the edition in which each last changed.
+    pub quotas: Arc<[(u64, Subject, Quota)]>,
+    /// Otherwise the rest are as the connection was last told.
+    pub is_whole: bool,
+    /// Counts a leader's bulletins from 1.
+    pub edition: u64,
+    /// The last edition that lacked a quota of the one before, or else the first.
+    pub last_removal: u64,
+}
+
+impl Bulletin {
+    /// For a connection that was last `told` that edition.
+    pub fn trim(&mut self, told: &mut u64) {
+        if *told >= self.last_removal && !self.quotas.is_empty() {
+            let known = self.quotas.partition_point(|(edition, ..)| edition <= told);
+            (self.quotas, self.is_whole) = (self.quotas[known..].into(), false);
+        }
+        *told = self.edition;
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Problem {
+    #[error("disk quota exceeded")]
+    Exceeded,
+    #[error("there is no such quota")]
+    Missing,
+    #[error("only root may change quotas")]
+    NotRoot,
+    #[error("the volume lacks the feature `totals`; run `shoal upgrade`")]
+    NoTotals,
+    #[error("the volume's files are still being counted; try again later")]
+    Uncounted,
 }

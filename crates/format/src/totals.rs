@@ -296,12 +296,15 @@ impl Totals {
 
     /// Every quota, with what counts towards it.
     pub fn quotas(&self) -> quota::Table {
-        let quota = |limits, outer| quota::Quota { limits, outer, used: Amount::NONE };
+        let quota = |limits, outer| quota::Quota { limits, outer, used: Amount::NONE, is_filling: false };
         let users =
             self.user_limits.iter().map(|(uid, limits)| (Subject::User(*uid), quota(*limits, Ino::ROOT)));
         let trees =
             self.tops().into_iter().map(|(dir, top)| (Subject::Tree(dir), quota(top.limits, top.outer)));
         let mut table = quota::Table(users.chain(trees).collect());
+        for (_, tree, _) in self.relabellings() {
+            table.0.entry(Subject::Tree(tree)).and_modify(|quota| quota.is_filling = true);
+        }
         if !table.0.is_empty() {
             self.sums.iter().for_each(|(line, amount)| table.charge(line, amount));
         }
@@ -314,10 +317,27 @@ impl Totals {
 pub enum Request {
     /// Has every node commit. [`Answer::Beneath`].
     Beneath(Ino),
+    /// Fails unless the totals are exact, or soon become so.
+    Ready,
+    /// Has every node commit, and later news count that. If it `is_urgent`, a slow node isn't waited for.
+    Settle {
+        is_urgent: bool,
+    },
+    LimitUser {
+        uid: u32,
+        change: LimitChange,
+    },
+    /// Has every node hear how the quotas now stand.
+    Publish,
+    /// [`Answer::Abandoned`].
+    Abandoned,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Answer {
     /// `None` if the node must count for itself.
     Beneath(Option<ByUser>),
+    /// Directories for the caller to relabel, each with the lost node that was to.
+    Abandoned(Vec<(Ino, Incarnation)>),
+    Done,
 }

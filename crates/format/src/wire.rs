@@ -326,6 +326,8 @@ pub enum Notice {
     Snapshots { newest: Option<SnapshotId> },
     /// The totals are about to be read. Every node commits, and then answers.
     Counting,
+    /// A quota has changed. Every node gets the news, and then answers.
+    Quotas,
     /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
     Overwriting(Range<u64>),
 }
@@ -347,6 +349,7 @@ impl Notice {
                 | Notice::Commit { .. }
                 | Notice::Snapshots { .. }
                 | Notice::Counting
+                | Notice::Quotas
         )
     }
 }
@@ -626,7 +629,7 @@ pub enum Reply {
     Keys(Vec<Key>),
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
-    Totals(crate::totals::Answer),
+    Totals(Result<crate::totals::Answer, crate::quota::Problem>),
 }
 
 impl Reply {
@@ -721,6 +724,7 @@ pub struct News {
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
     pub newest_snapshot: Option<SnapshotId>,
+    pub quotas: crate::quota::Bulletin,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -93,7 +93,9 @@ use shoal_node::Node;
 use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
-pub use crate::control::{changes, counts, du, paths_of, query, query_after, retag, search, status};
+pub use crate::control::{
+    change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
+};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;

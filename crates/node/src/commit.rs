@@ -151,7 +151,9 @@ impl State {
     }
 
     pub fn finish_commit(&mut self) {
+        let sums = self.items.frozen.as_ref().map(|changes| changes.sums.clone());
         self.items.thaw();
+        self.note_committed(self.link.lock_servers.committed, sums.unwrap_or_default());
         // Or a change that crossed the news of damage would be cached, and invite more.
         self.main.unreadable().for_each(|keys| self.items.forget(keys));
         self.commits.done = self.commits.frozen;

@@ -3,7 +3,7 @@
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::snapshot::Problem;
 use shoal_format::tag::BadTag;
-use shoal_format::{Ino, Malformed};
+use shoal_format::{Ino, Malformed, quota};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -55,6 +55,8 @@ pub enum Error {
     BadTag(#[from] BadTag),
     #[error(transparent)]
     Snapshot(#[from] Problem),
+    #[error(transparent)]
+    Quota(#[from] quota::Problem),
     #[error("no space is left; delete something")]
     NoSpace,
     #[error("the volume is read-only until a disk is added")]
@@ -160,6 +162,13 @@ impl Error {
                 Problem::NotRoot => libc::EPERM,
                 Problem::Deleted => libc::ESTALE,
                 Problem::ReadOnly => libc::EROFS,
+            },
+            Error::Quota(problem) => match problem {
+                quota::Problem::Exceeded => libc::EDQUOT,
+                quota::Problem::Missing => libc::ENOENT,
+                quota::Problem::NotRoot => libc::EPERM,
+                quota::Problem::NoTotals => libc::EOPNOTSUPP,
+                quota::Problem::Uncounted => libc::EAGAIN,
             },
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks | Error::LockInDoubt => libc::ENOLCK,

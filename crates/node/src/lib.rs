@@ -26,6 +26,7 @@ mod meters;
 mod operator;
 mod orphans;
 mod pacing;
+mod quotas;
 mod rings;
 mod search;
 mod session;
@@ -55,6 +56,7 @@ pub use crate::fs::{
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
+pub use crate::quotas::ListedQuota;
 pub use crate::rings::{Applicant, Offer, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
@@ -66,6 +68,7 @@ pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
+pub use shoal_format::quota::{LimitChange, Limits, Subject};
 pub use shoal_format::totals::{Amount, ByUser};
 pub use shoal_format::wire::{Aim, Use};
 

@@ -24,6 +24,7 @@ use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Program
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
+use crate::quotas::{Quotas, Relabeller};
 use crate::rings::{Rings, Shut};
 use crate::snapshots::{Image, Snapshots};
 use crate::space::Purse;
@@ -130,6 +131,8 @@ pub struct State {
     pub descent: Descent,
     pub orphans: Orphans,
     pub snapshots: Snapshots,
+    pub quotas: Quotas,
+    pub relabeller: Relabeller,
     pub meters: Meters,
     pub troubles: Troubles,
 }
@@ -194,6 +197,8 @@ impl Core {
                 descent: Descent::default(),
                 orphans: Orphans::default(),
                 snapshots: Snapshots::default(),
+                quotas: Quotas::default(),
+                relabeller: Relabeller::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),
             }),
@@ -263,6 +268,7 @@ impl State {
         if let Some((life, written)) = self.life.as_ref().zip(news.written) {
             life.volume.arbiter().hear(written);
         }
+        self.hear_of_quotas(&news.quotas);
         self.news = news;
         self.signals.progress.raise();
     }

@@ -26,6 +26,7 @@ use shoal_format::status::{self, Limit};
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Settings};
 
+use crate::bulletin::Bulletins;
 use crate::pace::{Holds, Work};
 use crate::space::Allocator;
 use crate::upgrade::LongItems;
@@ -48,6 +49,7 @@ pub struct Backlog {
     allocator: Arc<Allocator>,
     drain: Mutex<Drain>,
     pub long_items: Arc<LongItems>,
+    pub bulletins: Bulletins,
 }
 
 /// So many runs and the bytes of their unmerged items, or so many chunks and their entries.
@@ -106,6 +108,7 @@ impl Backlog {
             allocator,
             drain: Mutex::default(),
             long_items: Arc::default(),
+            bulletins: Bulletins::default(),
         }
     }
 
@@ -146,6 +149,7 @@ impl Backlog {
             is_any_away: !published.state.away.is_empty(),
             is_read_only: budget.sizes.is_read_only,
             has_long_items: self.long_items.are_waiting(),
+            quotas: self.bulletins.latest(&published.state, self.env.now(), self.settings.heartbeat / 4),
             newest_snapshot: self.allocator.newest_snapshot(),
         }
     }

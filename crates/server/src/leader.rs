@@ -262,7 +262,9 @@ impl Leader {
             journal: journal.clone(),
             allocator: allocator.clone(),
             members: members.clone(),
+            backlog: backlog.clone(),
             rounds: Default::default(),
+            next_handover: Default::default(),
         });
         let writer = journal::Writer {
             env: env.clone(),

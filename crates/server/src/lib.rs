@@ -19,9 +19,10 @@
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
-//! | `view`, `election`, `pace`, `duty` | What is durable; who leads; the timing of background work; what a standby is doing |
+//! | `view`, `election`, `pace`, `duty`, `bulletin` | What is durable; who leads; the timing of background work; what a standby is doing; how the quotas stand |
 
 mod backlog;
+mod bulletin;
 mod compact;
 mod damaged_data;
 mod duty;

@@ -1,9 +1,9 @@
-//! Holds `du` against the model.
+//! Holds `du` and the quotas against the model.
 
 use std::collections::BTreeSet;
 
 use shoal_format::Ino;
-use shoal_node::{Amount, ByUser, Caller, Result};
+use shoal_node::{Amount, ByUser, Caller, Result, Subject};
 
 use crate::client::Client;
 use crate::model::Tree;
@@ -33,6 +33,21 @@ impl Client {
         let tree = self.judge.model.lock().tree.clone();
         for dir in tree.directories().take(WALKED) {
             assert_eq!(self.node.du(dir, Caller::ROOT).await?, tree.du(dir), "beneath {dir}");
+        }
+        for quota in self.node.quotas(Ino::ROOT, Caller::ROOT).await? {
+            // This waits for its relabelling.
+            self.node.change_quota(quota.subject, Default::default()).await?;
+        }
+        for quota in self.node.quotas(Ino::ROOT, Caller::ROOT).await? {
+            match quota.subject {
+                Subject::Tree(dir) => {
+                    assert_eq!(self.node.du(dir, Caller::ROOT).await?, tree.du(dir), "in tree {dir}")
+                }
+                // Deleted files may not be freed yet.
+                Subject::User(uid) => {
+                    assert!(tree.du(Ino::ROOT).get(&uid).is_none_or(|it| it.bytes <= quota.used.bytes))
+                }
+            }
         }
         Ok(())
     }

@@ -176,3 +176,16 @@ fn inodes_that_cannot_be() {
     plant(|forge| forge.commit([(Key::inode(Ino(999)), Some(vec![255]))]), &[(Structure, "malformed inode")]);
     plant(|forge| forge.commit([(Key::open(FILE), Some(Vec::new()))]), &[(Structure, "301/Open/")]);
 }
+
+#[test]
+fn totals_or_a_label_that_are_wrong() {
+    let twice = |forge: &mut Forge| {
+        let inode = forge.get(&Key::inode(FILE));
+        forge.state.features.totals_mut().unwrap().sums.add_change(FILE, None, inode.as_deref());
+    };
+    plant(twice, &[(Ledger, "the totals of user 0 under directory 1 are off by 1 files, 0 directories")]);
+    plant(
+        |forge| forge.edit(FILE, |inode| inode.label.tree = OUTER),
+        &[(Inode, "inode 301 counts towards the quota of directory")],
+    );
+}

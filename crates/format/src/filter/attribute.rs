@@ -61,11 +61,7 @@ impl Attribute {
         let number = match self {
             Self::Mtime => return time::period(word),
             Self::Uid => text.parse::<u32>().ok()?.into(),
-            // As for `ls` and `truncate`, `1M` is `1MiB`, and `1MB` is a million.
-            Self::Size if text.ends_with(|last| "kKmMgGtTpP".contains(last)) => {
-                format!("{text}iB").parse::<ByteSize>().ok()?.0.into()
-            }
-            Self::Size => text.parse::<ByteSize>().ok()?.0.into(),
+            Self::Size => parse_size(text)?.into(),
             Self::Type | Self::Name => return None,
         };
         Some(number..number + 1)
@@ -75,6 +71,12 @@ impl Attribute {
     pub(super) fn between(self, low: &Bound<Bytes>, high: &Bound<Bytes>) -> Option<Range<i128>> {
         between(low, high, |word| self.values_of(word))
     }
+}
+
+/// As for `ls` and `truncate`, `1M` is `1MiB`, and `1MB` is a million.
+pub fn parse_size(text: &str) -> Option<u64> {
+    let unit = if text.ends_with(|last| "kKmMgGtTpP".contains(last)) { "iB" } else { "" };
+    Some(format!("{text}{unit}").parse::<ByteSize>().ok()?.0)
 }
 
 /// The values between two bounds, each of which stands for a range of them, as a day does.

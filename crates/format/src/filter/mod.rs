@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::argument::BadArgument;
-pub use self::attribute::{Attribute, Comparison, NamePattern, Stat};
+pub use self::attribute::{Attribute, Comparison, NamePattern, Stat, parse_size};
 pub use self::column::{BadColumns, Cell, Column, IsoTime};
 pub use self::condition::{Condition, Interval, stretch_of_key};
 pub use self::parse::BadFilter;

@@ -202,6 +202,19 @@ pub fn du(dir: &Path) -> io::Result<shoal_node::ByUser> {
     }
 }
 
+/// As [`shoal_node::Node::quotas`], from `dir`.
+pub fn quotas(dir: &Path) -> io::Result<Vec<shoal_node::ListedQuota>> {
+    match outcome(dir, &Ask::Quotas)? {
+        Some(Told::Quotas(all)) => Ok(all),
+        _ => Err(io::Error::other("the mount gave no quotas")),
+    }
+}
+
+/// A user's, or with none the directory's own.
+pub fn change_quota(dir: &Path, user: Option<u32>, change: shoal_node::LimitChange) -> io::Result<()> {
+    outcome(dir, &Ask::ChangeQuota(user, change)).map(drop)
+}
+
 /// Waits for work that has one answer at most.
 fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
     let dir = rustix::fs::open(dir, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;

@@ -8,6 +8,7 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
+use shoal_format::quota::{self, Subject};
 use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
@@ -235,6 +236,24 @@ impl Conversation {
             Ask::Changes(query) => {
                 let changes = node.changes(query, split_top(top)?.1, caller.await?).map_ok(Told::Changes);
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, self.protocol, changes));
+            }
+            Ask::Quotas => {
+                let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
+                let listing = async move { own.quotas(top, caller).await.map(Told::Quotas) };
+                self.slow = Some(Slow::start(
+                    node,
+                    Lane::Query { is_long: true },
+                    self.protocol,
+                    stream::once(listing),
+                ));
+            }
+            Ask::ChangeQuota(..) if !asker.may_manage() => return Err(quota::Problem::NotRoot.into()),
+            Ask::ChangeQuota(user, change) => {
+                let (own, subject) =
+                    (node.clone(), user.map_or(Subject::Tree(split_top(top)?.1), Subject::User));
+                let changing =
+                    async move { own.change_quota(subject, change).await.map(|()| Told::Complete) };
+                self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(changing)));
             }
             Ask::Du => {
                 let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);

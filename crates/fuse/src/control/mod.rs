@@ -22,7 +22,9 @@ use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{changes, counts, du, paths_of, query, query_after, retag, search, status};
+pub use self::client::{
+    change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
+};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -54,6 +56,9 @@ enum Ask {
     Paths(Vec<Ino>),
     Changes(ChangeQuery),
     Du,
+    Quotas,
+    /// A user's, or else the directory's.
+    ChangeQuota(Option<u32>, shoal_node::LimitChange),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +93,7 @@ enum Told {
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
     Changes(Vec<Changed>),
     Amounts(shoal_node::ByUser),
+    Quotas(Vec<shoal_node::ListedQuota>),
 }
 
 impl Told {

@@ -128,6 +128,15 @@ pub fn send_xattr(reply: ReplyXattr, value: &[u8], room: u32) {
 
 pub fn send_usage(reply: ReplyStatfs, usage: Usage) {
     let (total, free, sector) = (usage.total_bytes / SECTOR, usage.free_bytes / SECTOR, SECTOR as u32);
-    let more_inodes = usage.free_bytes / INODE_BYTES;
-    reply.statfs(total, free, free, usage.inodes + more_inodes, more_inodes, sector, MAX_NAME as u32, sector);
+    let more_inodes = usage.free_inodes.unwrap_or(usage.available_bytes / INODE_BYTES);
+    reply.statfs(
+        total,
+        free,
+        usage.available_bytes / SECTOR,
+        usage.inodes + more_inodes,
+        more_inodes,
+        sector,
+        MAX_NAME as u32,
+        sector,
+    );
 }

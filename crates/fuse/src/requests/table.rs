@@ -420,9 +420,9 @@ impl Filesystem for Requests {
             |packet| reply.ioctl(0, &packet));
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, request: &Request, file: INodeNo, reply: ReplyStatfs) {
         let thread = request.pid();
-        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage()).await, |usage| send_usage(reply, usage));
+        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage_at(ino(file))).await, |usage| send_usage(reply, usage));
     }
 
     fn setxattr(

@@ -28,20 +28,24 @@ enum Ask {
 /// An error is its number and its text.
 type Answer = Result<Vec<Summary>, (i32, String)>;
 
+impl Asker {
+    /// Whether it may change snapshots and quotas. A container's root may have been given only one directory. An ordinary
+    /// user who runs the node has the cluster's keys, and could do it anyway.
+    pub fn may_manage(self) -> bool {
+        self.is_root() && self.may_unmount()
+            || !crate::is_root() && self.uid == nix::unistd::geteuid().as_raw()
+    }
+}
+
 pub async fn answer(node: &Node, asker: Asker, packet: &[u8]) -> Result<Vec<u8>> {
     let (ask, _) =
         codec::decode_front(packet, "request").map_err(|_| Error::Invalid("a malformed request"))?;
-    // A container's root may have been given only one directory. An ordinary user who runs the node has the cluster's keys, and could do it anyway.
-    let may_change = || {
-        asker.is_root() && asker.may_unmount()
-            || !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw()
-    };
     let outcome = match ask {
         Ask::List { after } => node
             .snapshots()
             .await
             .map(|all| all.into_iter().filter(|snapshot| snapshot.id > after).take(LISTED_AT_ONCE).collect()),
-        _ if !may_change() => Err(Problem::NotRoot.into()),
+        _ if !asker.may_manage() => Err(Problem::NotRoot.into()),
         Ask::Create(name) => node.create_snapshot(&name).await.map(|()| Vec::new()),
         Ask::Delete(name) => node.delete_snapshot(&name).await.map(|()| Vec::new()),
     };

@@ -201,7 +201,7 @@ impl Filesystem for Router {
         fsync(file: INodeNo, by: FileHandle, only_data: bool, reply: ReplyEmpty) [file] => self.live.syncfs(request, INodeNo::ROOT, reply);
         fsyncdir(dir: INodeNo, by: FileHandle, only_data: bool, reply: ReplyEmpty) [dir] => self.live.syncfs(request, INodeNo::ROOT, reply);
         syncfs(file: INodeNo, reply: ReplyEmpty) [] => ();
-        statfs(file: INodeNo, reply: ReplyStatfs) [] => ();
+        statfs(file: INodeNo, reply: ReplyStatfs) [file] => self.live.statfs(request, INodeNo::ROOT, reply);
 
         setattr(file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool, reply: ReplyAttr) [file] => reply.error(Errno::EROFS);
         setxattr(file: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, at: u32, drop_sgid: bool, reply: ReplyEmpty) [file] =>

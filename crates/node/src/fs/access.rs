@@ -130,6 +130,11 @@ impl Caller {
     pub(crate) const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
 
+    /// Whether `find` would get into this directory. The kernel is asked for each right by itself.
+    pub(crate) fn may_enter(&self, dir: &Inode, acl: Option<&[u8]>) -> bool {
+        self.may(Self::READ, dir, acl) && self.may(Self::SEARCH, dir, acl)
+    }
+
     /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities.
     pub(crate) fn may(&self, wanted: u16, inode: &Inode, acl: Option<&[u8]>) -> bool {
         let grants = |allows: u16| allows & wanted == wanted;

@@ -61,7 +61,11 @@ pub struct SetAttr {
 pub struct Usage {
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// Less, if a quota allows more than the volume has.
+    pub available_bytes: u64,
     pub inodes: u64,
+    /// If a quota limits them.
+    pub free_inodes: Option<u64>,
 }
 
 impl File {
@@ -284,11 +288,14 @@ impl Node {
             let freeing = changes().filter(|_| state.news.newest_snapshot.is_none());
             let free_bytes =
                 state.news.free_bytes + freeing.map(|changes| changes.freed.bytes()).sum::<u64>();
+            let free_bytes = free_bytes
+                .saturating_sub(changes().map(|c| c.data_bytes()).sum())
+                .min(state.news.total_bytes);
             Usage {
                 total_bytes: state.news.total_bytes,
-                free_bytes: free_bytes
-                    .saturating_sub(changes().map(|c| c.data_bytes()).sum())
-                    .min(state.news.total_bytes),
+                free_bytes,
+                available_bytes: free_bytes,
+                free_inodes: None,
                 inodes: state
                     .news
                     .inodes

@@ -103,7 +103,7 @@ impl Tagger {
 
 impl Core {
     /// Runs `body` once for each of `keys`, which are sorted and differ, and gives the outcomes in that order.
-    async fn in_clusters<T>(
+    pub async fn in_clusters<T>(
         &self,
         keys: &[Key],
         are_neighbours: impl Fn(&Key, &Key) -> bool,

@@ -16,6 +16,7 @@ use shoal_format::{Ino, Key, Kind, Malformed};
 use super::actor::runs_as_group;
 use super::attrs::SET_GID;
 use super::{Actor, Attr, Caller, File, New};
+use crate::quotas::Liability;
 use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
 use crate::{Error, Node, Result, is_reserved};
@@ -73,6 +74,7 @@ impl File {
     pub fn unname(mut self, txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<()> {
         self.ctime = txn.wall_time();
         if self.nlink > 1 && !self.is_dir() {
+            self.leave(txn, dir)?;
             let link = if self.parent == dir && *self.name == *name {
                 let (link, _) =
                     txn.scan(&range::kind(self.ino, Kind::Link), 1)?.pop().ok_or(Malformed("link count"))?;
@@ -250,10 +252,13 @@ impl Node {
                 // Only a file that never had a name can be given its first.
                 0 if !file.name.is_empty() => return Err(Error::NotFound.into()),
                 0 => {
+                    file.enter(txn, &parent, None)?;
                     (file.parent, file.name) = (dir, name.into());
                     file.index_all(txn, Change::Added)?;
                 }
                 _ => {
+                    txn.liability = Liability::Settled;
+                    file.enter(txn, &parent, None)?;
                     txn.put(Key::link(ino, dir, name), &[])?;
                     txn.reshapes = true;
                 }
@@ -341,6 +346,7 @@ fn remove(txn: &mut Txn, actor: &Actor, dir: Ino, name: &[u8], is_dir: bool) -> 
         (true, true) => check_empty(txn, found.ino)?,
         (false, false) => {}
     }
+    txn.liability = Liability::None;
     file.unname(txn, dir, name)?;
     parent.stamp(txn, -i32::from(is_dir))?;
     txn.delete(key).map(|()| found.ino)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::limits::MAX_SYMLINK;
 use shoal_format::pieces::{PIECE_BYTES, TARGET_XATTR};
+use shoal_format::quota::Label;
 
 use super::File;
 use super::attrs::SET_GID;
@@ -74,6 +75,7 @@ impl File {
             File::new(txn.new_ino()?, Inode::new(new.file_type, new.mode & 0o7777, txn.wall_time()));
         (file.uid, file.gid, file.rdev) = (new.owner.uid, new.owner.gid, new.rdev);
         (file.parent, file.name) = (parent.ino, name.into());
+        file.label = Label::within(parent.label.tree);
         file.nlink = if name.is_empty() { 0 } else { file.nlink };
         file.size = new.target.len() as u64;
         if new.target.len() <= PIECE_BYTES {

@@ -8,6 +8,7 @@ use shoal_format::{Ino, Key};
 use super::ancestors::{Climbed, check_outside};
 use super::names::{check_empty, check_seen, entry};
 use super::{Actor, File, New, Owner};
+use crate::quotas::Liability;
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -145,7 +146,7 @@ fn rename_as(
             if from.0 != to.0 && is_dir(target) {
                 check_outside(txn, from.0, target.ino, climbed)?;
             }
-            relocate(txn, target.ino, to, from)?;
+            relocate(txn, target.ino, to, (&old_parent, from.1))?;
             gains.0 += i32::from(is_dir(target));
             left_behind = Some(target.encode());
         }
@@ -163,7 +164,7 @@ fn rename_as(
         }
         None => {}
     }
-    relocate(txn, source.ino, from, to)?;
+    relocate(txn, source.ino, from, (new_parent.as_ref().unwrap_or(&old_parent), to.1))?;
     if let Rename::Whiteout { owner, .. } = how {
         let mut whiteout =
             File::make(txn, &old_parent, from.1, &New { owner, ..New::of(FileType::CharDevice, 0) })?;
@@ -192,8 +193,10 @@ fn rename_as(
 }
 
 /// Changes one of a file's ways back to its names.
-fn relocate(txn: &mut Txn, ino: Ino, from: Place, to: Place) -> Step<()> {
-    let mut file = File::load(txn, ino, Intent::Write)?;
+fn relocate(txn: &mut Txn, ino: Ino, from: Place, (dir, name): (&File, &[u8])) -> Step<()> {
+    let (mut file, to) = (File::load(txn, ino, Intent::Write)?, (dir.ino, name));
+    txn.liability = Liability::Settled;
+    file.enter(txn, dir, Some(from.0))?;
     if (file.parent, &file.name[..]) == from {
         (file.parent, file.name) = (to.0, to.1.into());
     } else {

@@ -57,7 +57,7 @@ impl State {
             Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
-            Notice::Counting => return self.commit_for_counting(ticket),
+            Notice::Counting | Notice::Quotas => return self.heed_accountant(ticket, notice),
             Notice::Snapshots { newest } => {
                 self.note_newest_snapshot(newest);
                 self.drop_snapshot_list();

@@ -33,7 +33,7 @@ const GREATEST_COST: u64 = 4800;
 
 impl State {
     pub(super) fn open_rings(&mut self) {
-        let is_running = self.ending.is_none() && !self.leaving;
+        let is_running = self.ending.is_none() && !self.leaving && !self.quotas.ends_leases();
         let is_in_the_way = std::mem::take(&mut self.rings.is_in_the_way);
         for at in 0..self.rings.all.len() {
             let ring = &mut self.rings.all[at];

@@ -119,6 +119,9 @@ fn plan(
     if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }
+    if !txn.state.quotas.lend(parent.label.tree, maker.uid) {
+        return Ok(None);
+    }
     let Some((keys, taken)) = widest_range(txn, &parent, name)? else { return Ok(None) };
 
     let high = if keys.end.kind == Kind::Entry { &keys.end.rest[..] } else { &[] };

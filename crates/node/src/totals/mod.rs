@@ -7,27 +7,28 @@ mod walk;
 
 use shoal_format::filter::{Attribute, Cell, Column};
 use shoal_format::totals::{Amount, Answer, ByUser, Request};
-use shoal_format::wire::{Call, Reply};
+use shoal_format::wire::{Call, Notice, Reply, Ticket};
 use shoal_format::{Filter, Ino};
 
 use crate::state::{Core, State};
 use crate::{Caller, Error, FileType, Node, Query, Result};
 
 impl Core {
-    async fn ask_about_totals(&self, request: Request) -> Result<Answer> {
+    pub async fn ask_about_totals(&self, request: Request) -> Result<Answer> {
         match self.call(Call::Totals(request)).await? {
-            Reply::Totals(answer) => Ok(answer),
+            Reply::Totals(answer) => Ok(answer?),
             _ => Err(Error::unexpected()),
         }
     }
 }
 
 impl State {
-    /// Answers once our changes are committed. Stores to mapped pages change no size, and can wait.
-    pub fn commit_for_counting(&mut self, ticket: shoal_format::wire::Ticket) {
+    /// Answers once we have the news, or our changes are committed. Stores to mapped pages change no size, and can wait.
+    pub fn heed_accountant(&mut self, ticket: Ticket, notice: Notice) {
         let Some(core) = self.core.upgrade() else { return };
         self.env.detach(shoal_env::Lane::Prompt, async move {
-            if core.sync().await.is_ok() {
+            let heeded = if notice == Notice::Quotas { core.refresh().await } else { core.sync().await };
+            if heeded.is_ok() {
                 core.with(|state| state.note(ticket, true));
             }
         });

@@ -115,9 +115,7 @@ impl Walk<'_> {
             pieces.rotate_right(1);
             acl = pieces[0].is_some().then(|| pieces.into_iter().flatten().flatten().collect());
         }
-        Ok([Caller::READ, Caller::SEARCH]
-            .into_iter()
-            .all(|right| self.caller.may(right, dir, acl.as_deref())))
+        Ok(self.caller.may_enter(dir, acl.as_deref()))
     }
 
     /// The values of sorted keys.

@@ -32,6 +32,7 @@ impl<'a> Txn<'a> {
             freed,
             inodes: 0,
             sums: Default::default(),
+            liability: Default::default(),
             passes_recall,
             reshapes: false,
             touched_by: None,
@@ -64,6 +65,7 @@ impl<'a> Txn<'a> {
         self.state.rings.yield_to(used, written);
         let output = output?;
         if !self.writes.is_empty() {
+            self.check_quotas(self.op.has_settled_quotas)?;
             self.state.check_room(effect)?;
         }
         self.finish(effect, output)
@@ -114,6 +116,7 @@ impl<'a> Txn<'a> {
         grown += open.freed.len().saturating_sub(pieces) as u64 * FREED_COST;
         open.inodes += self.inodes;
         self.sums.iter().for_each(|(line, amount)| open.sums.add(*line, *amount));
+        state.quotas.add_own(self.sums.iter().copied());
         open.reshapes |= self.reshapes;
         open.are_owed |= effect != Effect::Tidies;
         if let Some((ino, numbers)) = self.filled.take() {

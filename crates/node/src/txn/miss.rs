@@ -33,6 +33,8 @@ pub enum Miss {
     Room,
     Pace(Instant),
     Untold(Untold),
+    /// One seems to be used up, but other nodes may have made room.
+    Quota,
     /// Other nodes may have bytes to merge among these.
     Watchers(Ino, Range<u64>),
 }
@@ -55,7 +57,7 @@ impl Miss {
             Miss::Lease => Cause::Lease,
             Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) => Cause::Lock,
             Miss::Items(..) | Miss::Sector(_) => Cause::Read,
-            Miss::Space(_) | Miss::Inodes => Cause::Space,
+            Miss::Space(_) | Miss::Inodes | Miss::Quota => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
             Miss::Room | Miss::Pace(_) => Cause::Backlog,
         }

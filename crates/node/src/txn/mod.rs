@@ -61,6 +61,7 @@ pub struct Txn<'a> {
     pub inodes: i64,
     /// Its change to the totals.
     pub sums: SmallVec<[(Line, Amount); 2]>,
+    pub liability: crate::quotas::Liability,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
     passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].

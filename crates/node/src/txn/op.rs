@@ -50,6 +50,7 @@ pub struct Op<'a> {
     looked_at: Option<Key>,
     fills: u32,
     pub has_asked_watchers: bool,
+    pub has_settled_quotas: bool,
     /// When it was first refused space.
     refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
@@ -88,6 +89,7 @@ enum Wait {
     Room,
     Until(Instant),
     Told(Untold),
+    Quota,
     Watchers(Ino, Range<u64>, OpId),
 }
 
@@ -190,6 +192,7 @@ impl<'a> Op<'a> {
             looked_at: None,
             fills: 0,
             has_asked_watchers: false,
+            has_settled_quotas: false,
             refused_at: None,
             pins_below: None,
             untold: None,
@@ -262,6 +265,7 @@ impl<'a> Op<'a> {
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
+            Miss::Quota => Wait::Quota,
             Miss::Pace(until) => Wait::Until(until),
             Miss::Watchers(ino, bytes) => {
                 self.has_asked_watchers = true;
@@ -351,6 +355,7 @@ impl<'a> Op<'a> {
                 Ok(())
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
+            Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);

@@ -100,7 +100,9 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         match peer {
             Some(Peer::Node(who, holder, lock_map)) => {
                 let _connected = parts.members.note_connection(holder, delivery);
-                Session { parts, who, holder, lock_map, outbox }.run(reader).await
+                Session { parts, who, holder, lock_map, outbox, bulletin: Default::default() }
+                    .run(reader)
+                    .await
             }
             Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery).await,
             Some(Peer::LockServer(address)) => {
@@ -129,6 +131,8 @@ struct Session<'a> {
     /// The map that it was welcomed under.
     lock_map: Option<LockMap>,
     outbox: Outbox,
+    /// The edition that it was last told.
+    bulletin: parking_lot::Mutex<u64>,
 }
 
 impl Drop for Session<'_> {
@@ -170,6 +174,9 @@ impl Session<'_> {
         };
         match reply {
             Some(mut reply @ (Reply::News(_) | Reply::Committed { .. })) => {
+                if let Reply::News(news) | Reply::Committed { news, .. } = &mut reply {
+                    news.quotas.trim(&mut self.bulletin.lock());
+                }
                 self.outbox.draft(move |told| {
                     if let Reply::News(news) | Reply::Committed { news, .. } = &mut reply {
                         news.main.trim(told);

@@ -1,4 +1,4 @@
-//! Answers questions about the [totals](shoal_format::totals).
+//! Answers questions about the [totals](shoal_format::totals), and changes users' quotas. The nodes enforce those.
 //!
 //! They hold only commits, and an answer must hold all that any node has done. So every node commits first.
 
@@ -8,12 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, Instant};
-use shoal_format::totals::{Answer, Request, Totals};
+use shoal_format::quota::Problem;
+use shoal_format::record::Record;
+use shoal_format::totals::{Answer, Request, Step, Totals};
 use shoal_format::wire::Notice;
 use shoal_format::{Incarnation, Ino, Settings};
 
+use crate::backlog::Backlog;
 use crate::election::Heartbeat;
 use crate::journal::Journal;
 use crate::members::{Members, Posted};
@@ -22,6 +26,7 @@ use crate::view;
 
 /// The pause after a round of commits, for each that it took. Any user can ask for rounds, and they must not swamp the merging.
 const REST_PER_COMMIT: Duration = Duration::from_micros(250);
+const HANDED_OVER_AT_ONCE: usize = 4096;
 
 pub struct Accountant {
     pub env: Env,
@@ -32,7 +37,10 @@ pub struct Accountant {
     pub journal: Arc<Journal>,
     pub allocator: Arc<Allocator>,
     pub members: Arc<Members>,
+    pub backlog: Arc<Backlog>,
     pub rounds: Rounds,
+    /// Until then, the last node that was given abandoned directories may still be marking them as its own.
+    pub next_handover: Mutex<Instant>,
 }
 
 /// In a round every node commits. All who come during one share the next.
@@ -44,15 +52,55 @@ pub struct Rounds {
 }
 
 impl Accountant {
-    pub async fn answer(&self, request: Request) -> Answer {
+    pub async fn answer(&self, request: Request) -> Result<Answer, Problem> {
         // A successor may have taken commits.
         self.heartbeat.confirm().await;
         match request {
             Request::Beneath(dir) => {
                 self.have_all_commit().await;
-                Answer::Beneath(self.look(|totals| totals.beneath(dir)).flatten())
+                return Ok(Answer::Beneath(self.look(|totals| totals.beneath(dir)).flatten()));
+            }
+            Request::Abandoned => return Ok(Answer::Abandoned(self.hand_over())),
+            Request::Ready => {
+                let until = self.env.now() + 2 * self.settings.lease;
+                self.backlog.bulletins.outdate();
+                while !self.look(|totals| totals.are_exact).ok_or(Problem::NoTotals)? {
+                    if self.env.now() > until {
+                        return Err(Problem::Uncounted);
+                    }
+                    self.env.sleep(self.settings.heartbeat / 4).await;
+                }
+            }
+            Request::Settle { is_urgent } => {
+                let patience = if is_urgent { 2 * self.settings.heartbeat } else { 4 * self.settings.lease };
+                let _ = self.env.timeout(patience, self.have_all_commit()).await;
+                self.backlog.bulletins.outdate();
+            }
+            Request::LimitUser { uid, change } => {
+                let record = Record::Totals(Step::UserLimited { uid, change });
+                self.journal.append(record).await.map_err(|_| Problem::NoTotals)?
+            }
+            Request::Publish => {
+                self.backlog.bulletins.outdate();
+                self.tell_all(Notice::Quotas).await
             }
         }
+        Ok(Answer::Done)
+    }
+
+    /// The directories that nodes with no lease were relabelling.
+    fn hand_over(&self) -> Vec<(Ino, Incarnation)> {
+        let marked = self.look(|totals| Vec::from_iter(totals.relabellings().map(|(dir, _, by)| (dir, by))));
+        let (mut dirs, now, lease) = (marked.unwrap_or_default(), self.env.now(), self.settings.lease);
+        self.members.with_roster(|roster| {
+            dirs.retain(|(_, by)| roster.seats.get(by).is_none_or(|seat| now > seat.last_heard + lease))
+        });
+        let next = &mut *self.next_handover.lock();
+        dirs.truncate(if now < *next { 0 } else { HANDED_OVER_AT_ONCE });
+        if !dirs.is_empty() {
+            *next = now + lease;
+        }
+        dirs
     }
 
     /// `None` if the volume lacks the feature.

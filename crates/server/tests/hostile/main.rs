@@ -12,5 +12,6 @@ mod rig;
 mod searchers;
 mod stalls;
 mod strangers;
+mod totals;
 mod upgrades;
 mod versions;

@@ -31,6 +31,7 @@ mod pages;
 mod paths;
 mod programs;
 mod pruning;
+mod quotas;
 mod returning_blocks;
 mod rings;
 mod searches;

@@ -124,6 +124,12 @@ scenarios! {
         only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
         a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
     }
+    quotas {
+        a_tree_is_limited_on_every_node_by_every_way_in: "--nodes 2",
+        a_user_is_limited_and_sees_only_what_it_may: "--nodes 2 --servers 1",
+        a_program_under_shoal_run_is_refused_and_loses_nothing: "--nodes 2 --servers 1",
+        trees_that_are_made_and_removed_under_churn_equal_find: "--nodes 3",
+    }
     totals {
         du_equals_find_under_churn_and_after_a_failover: "--nodes 3 --set commit_interval=1h",
         du_shows_a_user_only_what_find_does: "--nodes 2 --servers 1",

@@ -1,0 +1,168 @@
+//! Refuses changes that a quota has no room for.
+//!
+//! The news tells every node how each quota stands, and the node adds its own changes since. So a change that fits
+//! costs no message. That figure lacks what other nodes have deleted and not committed, so before a node begins to
+//! refuse, it has them all commit.
+//!
+//! Only sizes count, and no write-back changes a size. A ring's calls can't be refused, so near a limit it gets no lease.
+
+mod labels;
+mod manage;
+mod relabel;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use shoal_env::{Instant, Mark};
+use shoal_format::quota::{Bulletin, Problem, Quota, Subject, Table};
+use shoal_format::totals::{Amount, Line, Sums};
+use shoal_format::{CommitNo, Ino};
+use smallvec::SmallVec;
+
+pub use self::manage::ListedQuota;
+pub use self::relabel::Relabeller;
+use crate::state::State;
+use crate::txn::{Miss, Step, Txn};
+
+/// A change may cross a limit on bytes if it adds no more than one write does. So a writer that is refused has really
+/// used the quota up, and smaller writes don't go on elsewhere.
+const LAST_WRITE: i128 = 1 << 20;
+/// For so long after all nodes' commits have shown a quota to be used up, the news alone is enough to refuse by.
+const CERTAIN_FOR: Duration = Duration::from_secs(2);
+/// What a ring can add on one credit, sparse files aside.
+const RING_CREDIT: Amount = Amount { files: 1024, directories: 0, bytes: 2 << 20 };
+
+#[derive(Default)]
+pub struct Quotas {
+    /// As the leader last said.
+    table: Table,
+    /// Our commits that it doesn't hold yet.
+    unheard: VecDeque<(CommitNo, Sums)>,
+    /// What those, and our uncommitted changes, add to each quota.
+    own: BTreeMap<Subject, Amount>,
+    certain_until: BTreeMap<Subject, Instant>,
+    /// The trees and users that rings may have leases for.
+    lent: BTreeSet<(Ino, u32)>,
+    /// Some quota has come near its limit since those were last looked at.
+    is_any_tight: bool,
+}
+
+/// Which quotas can refuse a transaction.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Liability {
+    #[default]
+    All,
+    /// It moves or links a file. A tree that is filling may have held that already, unlabelled.
+    Settled,
+    None,
+}
+
+fn refuses(Quota { limits, used, .. }: &Quota, more: Amount) -> bool {
+    let adds_inode = more.files > 0 || more.directories > 0;
+    let files = i128::from(used.files) + i128::from(more.files.max(adds_inode.into()));
+    let bytes = used.bytes.saturating_add(if more.bytes > LAST_WRITE { more.bytes } else { 1 });
+    let exceeds = |limit: Option<u64>, count| limit.is_some_and(|limit| i128::from(limit) < count);
+    (adds_inode || more.bytes > 0) && (exceeds(limits.files, files) || exceeds(limits.bytes, bytes))
+}
+
+impl Quotas {
+    fn with_own(&self, subject: Subject, quota: &Quota) -> Quota {
+        Quota { used: quota.used + self.own.get(&subject).copied().unwrap_or_default(), ..*quota }
+    }
+
+    pub fn add_own(&mut self, lines: impl Iterator<Item = (Line, Amount)>) {
+        for (line, amount) in lines.take_while(|_| !self.table.0.is_empty()) {
+            for subject in self.table.subjects_of(line) {
+                *self.own.entry(subject).or_default() += amount;
+                self.is_any_tight |= self.is_tight(subject);
+            }
+        }
+    }
+
+    fn is_tight(&self, subject: Subject) -> bool {
+        refuses(&self.with_own(subject, &self.table.0[&subject]), RING_CREDIT)
+    }
+
+    fn has_room_for_ring(&self, (tree, uid): (Ino, u32)) -> bool {
+        self.table.over(tree, Some(uid)).all(|(subject, _)| !self.is_tight(subject))
+    }
+
+    /// Whether a ring may make this user's files in this tree.
+    pub fn lend(&mut self, tree: Ino, uid: u32) -> bool {
+        self.has_room_for_ring((tree, uid)).then(|| self.lent.insert((tree, uid))).is_some()
+    }
+
+    /// If so, all rings' leases must end now.
+    pub fn ends_leases(&mut self) -> bool {
+        let is_tight = std::mem::take(&mut self.is_any_tight)
+            && !self.lent.iter().all(|lent| self.has_room_for_ring(*lent));
+        is_tight.then(|| self.lent.clear()).is_some()
+    }
+}
+
+impl State {
+    pub fn hear_of_quotas(&mut self, bulletin: &Bulletin) {
+        let Quotas { table, unheard, own, is_any_tight, .. } = &mut self.quotas;
+        *is_any_tight |= bulletin.quotas.iter().any(|(.., quota)| refuses(quota, RING_CREDIT));
+        if bulletin.is_whole {
+            table.0.clear();
+        }
+        table.0.extend(bulletin.quotas.iter().map(|(_, subject, quota)| (*subject, *quota)));
+        own.clear();
+        let mut unheard = std::mem::take(unheard);
+        unheard.retain(|(number, _)| *number > bulletin.upto);
+        let sums =
+            unheard.iter().map(|(_, sums)| sums).chain(self.items.uncommitted().map(|changes| &changes.sums));
+        self.quotas.add_own(sums.flat_map(Sums::iter));
+        self.quotas.unheard = unheard;
+        if bulletin.is_any_relabelling {
+            self.offer_to_relabel();
+        }
+    }
+
+    /// These sums are no longer among the uncommitted changes.
+    pub fn note_committed(&mut self, number: CommitNo, sums: Sums) {
+        self.quotas.unheard.push_back((number, sums));
+        self.hear_of_quotas(&Bulletin { upto: self.news.quotas.upto, ..Bulletin::default() });
+    }
+}
+
+impl Txn<'_> {
+    /// Comes after its last change. `is_certain` says that all nodes have committed for it.
+    pub fn check_quotas(&mut self, is_certain: bool) -> Step<()> {
+        let quotas = &mut self.state.quotas;
+        if quotas.table.0.is_empty() || self.liability == Liability::None {
+            return Ok(());
+        }
+        let (mut growth, mut uses_one_up) = (SmallVec::<[(Subject, Amount); 4]>::new(), false);
+        for (line, amount) in &self.sums {
+            for subject in quotas.table.subjects_of(*line) {
+                match growth.iter_mut().find(|(other, _)| *other == subject) {
+                    Some((_, sum)) => *sum += *amount,
+                    None => growth.push((subject, *amount)),
+                }
+            }
+        }
+        for (subject, more) in growth {
+            let quota = quotas.with_own(subject, &quotas.table.0[&subject]);
+            if !refuses(&quota, more) || quota.is_filling && self.liability == Liability::Settled {
+                let is_used_up = |used| refuses(&Quota { used, ..quota }, Amount::DIRECTORY);
+                uses_one_up |= is_used_up(quota.used + more) && !is_used_up(quota.used);
+                continue;
+            }
+            quotas.certain_until.retain(|_, until| self.now < *until);
+            if is_certain {
+                quotas.certain_until.insert(subject, self.now + CERTAIN_FOR);
+            } else if !quotas.certain_until.contains_key(&subject) {
+                return Miss::Quota.stop();
+            }
+            self.state.env.mark(Mark::QuotaRefused);
+            return Err(Problem::Exceeded.into());
+        }
+        // The other nodes should hear of it soon.
+        if uses_one_up {
+            self.afterwards(|state, _| _ = state.want_commit(), Ino::VOLUME);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! Works out how the quotas stand, for the news. That takes a pass through the totals, so one result serves for a while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_env::Instant;
+use shoal_format::quota::Bulletin;
+use shoal_format::state::State;
+
+#[derive(Default)]
+pub struct Bulletins(Mutex<(Bulletin, Instant)>);
+
+impl Bulletins {
+    pub fn outdate(&self) {
+        self.0.lock().1 = Instant::default();
+    }
+
+    pub fn latest(&self, state: &State, now: Instant, lasts: Duration) -> Bulletin {
+        let (bulletin, until) = &mut *self.0.lock();
+        if now >= *until {
+            (*bulletin, *until) = (after(bulletin, state), now + lasts);
+        }
+        bulletin.clone()
+    }
+}
+
+fn after(last: &Bulletin, state: &State) -> Bulletin {
+    let (totals, edition) = (state.features.totals(), last.edition + 1);
+    let mut changed: BTreeMap<_, _> = totals.map(|totals| totals.quotas().0).unwrap_or_default();
+    let has_lost_any = last.quotas.iter().any(|(_, subject, _)| !changed.contains_key(subject));
+    let mut quotas = last.quotas.to_vec();
+    quotas.retain(|(_, subject, quota)| {
+        changed.get(subject) == Some(quota) && changed.remove(subject).is_some()
+    });
+    quotas.extend(changed.into_iter().map(|(subject, quota)| (edition, subject, quota)));
+    Bulletin {
+        upto: state.catalog.last_commit,
+        is_any_relabelling: totals.is_some_and(|totals| totals.relabellings().next().is_some()),
+        quotas: quotas.into(),
+        is_whole: true,
+        edition,
+        last_removal: if has_lost_any { edition } else { last.last_removal.max(1) },
+    }
+}

@@ -1,0 +1,134 @@
+//! Quotas and totals. The checker holds every label and every sum against the inodes.
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use shoal_env::Mark;
+use shoal_format::quota::Problem;
+use shoal_node::{Amount, Caller, LimitChange, New, Node, Rename, Subject};
+use shoal_sim::run_with;
+
+use super::*;
+
+const EXCEEDED: Error = Error::Quota(Problem::Exceeded);
+
+fn files(most: u64) -> LimitChange {
+    LimitChange { files: Some(Some(most)), bytes: None }
+}
+
+/// Makes and removes quotas that are never reached, through a node that faults strike too.
+async fn operate(cluster: &Arc<Cluster>, until: Duration) {
+    while cluster.world.elapsed() < until {
+        let Some(Client { node, process, judge, .. }) = cluster.join(97).await else { continue };
+        let shift = async move {
+            let mut random = judge.world.random();
+            while judge.world.elapsed() < until && node.check_running().is_ok() {
+                let dir = judge.model.lock().tree.directories().choose(&mut random).unwrap();
+                let subject = if random.random_ratio(1, 8) { Subject::User(0) } else { Subject::Tree(dir) };
+                let change = if random.random() { files(1 << 40) } else { LimitChange::REMOVAL };
+                let _ = node.env().timeout(SECOND, node.change_quota(subject, change)).await;
+                judge.world.sleep(until / random.random_range(10..80)).await;
+            }
+        };
+        process.run(shift).await;
+        process.strike(Blow::Kill);
+    }
+}
+
+#[test]
+fn seeds_with_quotas_keep_every_promise() {
+    let batch = pass(0..100, |seed| run_with(seed, operate));
+    assert!(batch.seeds_with.get(Mark::RelabellingAdopted) > 0);
+}
+
+/// Like [`play`], for calls that the model doesn't see, since it knows of no refusals.
+fn unjudged(shape: Shape, scenario: impl AsyncFn(&Arc<Cluster>, [Node; 2], Ino)) {
+    for seed in 0..3 {
+        let outcome = Cluster::run(seed, shape.clone(), async |cluster| {
+            let nodes = [cluster.join(0).await.unwrap().node, cluster.join(1).await.unwrap().node];
+            let dir = directory(&nodes[0], Ino::ROOT, "tree").await;
+            scenario(cluster, nodes, dir).await;
+            cluster.check().await;
+        });
+        assert_eq!(outcome.failure, None, "under seed {seed}");
+    }
+}
+
+async fn directory(node: &Node, parent: Ino, name: &str) -> Ino {
+    node.create(parent, name.as_bytes(), New::directory(0o755)).await.unwrap().ino
+}
+
+async fn create(node: &Node, dir: Ino, names: Range<u64>) -> Result<(), (u64, Error)> {
+    for name in names {
+        node.create(dir, name.to_string().as_bytes(), New::file(0o644))
+            .await
+            .map_err(|error| (name, error))?;
+    }
+    Ok(())
+}
+
+async fn used(node: &Node) -> Vec<i64> {
+    node.quotas(Ino::ROOT, Caller::ROOT).await.unwrap().iter().map(|quota| quota.used.files).collect()
+}
+
+#[test]
+fn a_quota_is_met_exactly_is_known_everywhere_soon_and_outlasts_a_leader() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        other.change_quota(Subject::Tree(dir), files(100)).await.unwrap();
+        create(&one, dir, 0..60).await.unwrap();
+        one.sync().await.unwrap();
+        assert_eq!(create(&one, dir, 60..200).await, Err((100, EXCEEDED)));
+        restart(cluster, cluster.leader().await.machine);
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(create(&other, dir, 100..101).await, Err((100, EXCEEDED)));
+
+        // These share no lock, so only the quota makes the first commit.
+        other.change_quota(Subject::Tree(dir), LimitChange::REMOVAL).await.unwrap();
+        other.change_quota(Subject::User(0), files(150)).await.unwrap();
+        let (own, its) = (directory(&one, Ino::ROOT, "a").await, directory(&other, Ino::ROOT, "b").await);
+        cluster.world.sleep(5 * SECOND).await;
+        create(&one, own, 0..50).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        assert_eq!(create(&other, its, 0..1).await, Err((0, EXCEEDED)));
+    });
+}
+
+#[test]
+fn files_that_another_node_has_deleted_and_not_committed_cause_no_refusal() {
+    unjudged(small(), async |_, [one, other], dir| {
+        let own = directory(&one, dir, "own").await;
+        one.change_quota(Subject::Tree(dir), files(100)).await.unwrap();
+        create(&other, dir, 0..90).await.unwrap();
+        assert_eq!(used(&one).await, [90]);
+        for name in 0..90 {
+            other.unlink(dir, name.to_string().as_bytes()).await.unwrap();
+        }
+        assert_eq!(create(&one, own, 0..200).await, Err((100, EXCEEDED)));
+    });
+}
+
+#[test]
+fn a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        one.change_quota(Subject::Tree(dir), files(500)).await.unwrap();
+        let moved = directory(&one, Ino::ROOT, "moved").await;
+        create(&one, directory(&one, moved, "inner").await, 0..1200).await.unwrap();
+        one.sync().await.unwrap();
+        one.rename(Ino::ROOT, b"moved", dir, b"moved", Rename::NoReplace).await.unwrap();
+        one.sync().await.unwrap();
+        cluster.process(Machine::Node(0)).strike(Blow::Kill);
+        let du = async || other.du(dir, Caller::ROOT).await.unwrap()[&0];
+        assert_eq!(du().await, Amount { files: 1200, directories: 3, bytes: 0 });
+
+        cluster.world.sleep(20 * SECOND).await;
+        let walks = cluster.world.count(Mark::CountedByWalk);
+        assert_eq!((used(&other).await, du().await.files), (vec![1200], 1200));
+        assert!(
+            cluster.world.count(Mark::RelabellingAdopted) > 0
+                && cluster.world.count(Mark::CountedByWalk) == walks
+        );
+        assert_eq!(create(&other, dir, 0..1).await, Err((0, EXCEEDED)));
+        other.rename(dir, b"moved", Ino::ROOT, b"moved", Rename::NoReplace).await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        create(&other, dir, 0..1).await.unwrap();
+    });
+}
