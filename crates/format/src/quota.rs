@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::totals::{Amount, Line};
+use crate::totals::{Amount, Line, Naming};
 use crate::{CommitNo, Incarnation, Ino};
 
 /// At least one is set.
@@ -109,24 +109,31 @@ pub struct Quota {
 }
 
 #[derive(Debug, Clone, Default)]
-pub struct Table(pub BTreeMap<Subject, Quota>);
+pub struct Table {
+    pub all: BTreeMap<Subject, Quota>,
+    /// Deleted files are being kept for a node that is away. Their owners can do nothing about that, so none counts.
+    pub spares_nameless: bool,
+}
 
 impl Table {
     /// The quotas that count what is in `tree`, and is this user's.
     pub fn over(&self, tree: Ino, uid: Option<u32>) -> impl Iterator<Item = (Subject, &Quota)> {
-        let trees = trees_around(tree, |tree| Some(self.0.get(&Subject::Tree(tree))?.outer));
+        let trees = trees_around(tree, |tree| Some(self.all.get(&Subject::Tree(tree))?.outer));
         let subjects = trees.into_iter().map(Subject::Tree).chain(uid.map(Subject::User));
-        subjects.filter_map(|subject| Some((subject, self.0.get(&subject)?)))
+        subjects.filter_map(|subject| Some((subject, self.all.get(&subject)?)))
     }
 
     pub fn subjects_of(&self, line: Line) -> SmallVec<[Subject; 4]> {
-        let Line::Held { tree, uid, .. } = line else { return SmallVec::new() };
+        let Line::Held { tree, uid, naming } = line else { return SmallVec::new() };
+        if naming == Naming::Nameless && self.spares_nameless {
+            return SmallVec::new();
+        }
         self.over(tree, Some(uid)).map(|(subject, _)| subject).collect()
     }
 
     pub fn charge(&mut self, line: Line, amount: Amount) {
         for subject in self.subjects_of(line) {
-            self.0.entry(subject).and_modify(|quota| quota.used += amount);
+            self.all.entry(subject).and_modify(|quota| quota.used += amount);
         }
     }
 }
@@ -137,6 +144,8 @@ pub struct Bulletin {
     /// The last commit that it counts.
     pub upto: CommitNo,
     pub is_any_relabelling: bool,
+    /// As in [`Table`].
+    pub spares_nameless: bool,
     /// In order of the edition in which each last changed.
     pub quotas: Arc<[(u64, Subject, Quota)]>,
     /// Otherwise the rest are as the connection was last told.

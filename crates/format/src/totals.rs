@@ -295,17 +295,17 @@ impl Totals {
     }
 
     /// Every quota, with what counts towards it.
-    pub fn quotas(&self) -> quota::Table {
+    pub fn quotas(&self, spares_nameless: bool) -> quota::Table {
         let quota = |limits, outer| quota::Quota { limits, outer, used: Amount::NONE, is_filling: false };
         let users =
             self.user_limits.iter().map(|(uid, limits)| (Subject::User(*uid), quota(*limits, Ino::ROOT)));
         let trees =
             self.tops().into_iter().map(|(dir, top)| (Subject::Tree(dir), quota(top.limits, top.outer)));
-        let mut table = quota::Table(users.chain(trees).collect());
+        let mut table = quota::Table { all: users.chain(trees).collect(), spares_nameless };
         for (_, tree, _) in self.relabellings() {
-            table.0.entry(Subject::Tree(tree)).and_modify(|quota| quota.is_filling = true);
+            table.all.entry(Subject::Tree(tree)).and_modify(|quota| quota.is_filling = true);
         }
-        if !table.0.is_empty() {
+        if !table.all.is_empty() {
             self.sums.iter().for_each(|(line, amount)| table.charge(line, amount));
         }
         table

@@ -37,6 +37,12 @@ impl Asker {
         self.without_capabilities().ok_or(UNSEEN)
     }
 
+    /// The same, but one that we can't see goes by its user and group.
+    pub fn caller_or_user(self) -> Caller {
+        let (uid, groups) = (self.uid, Vec::from_iter(self.gid));
+        self.caller().unwrap_or(Caller { uid, groups, reads_everything: uid == 0, ..Caller::ROOT })
+    }
+
     /// For changes that the kernel doesn't get to see. It is refused if a security module might have a say in those,
     /// or if it is in another user namespace, where it could move its mounts while we read their table.
     pub fn tagger(self) -> Result<Tagger> {

@@ -27,7 +27,9 @@ impl Bulletins {
 
 fn after(last: &Bulletin, state: &State) -> Bulletin {
     let (totals, edition) = (state.features.totals(), last.edition + 1);
-    let mut changed: BTreeMap<_, _> = totals.map(|totals| totals.quotas().0).unwrap_or_default();
+    let spares_nameless = !state.away.is_empty();
+    let mut changed: BTreeMap<_, _> =
+        totals.map(|totals| totals.quotas(spares_nameless).all).unwrap_or_default();
     let has_lost_any = last.quotas.iter().any(|(_, subject, _)| !changed.contains_key(subject));
     let mut quotas = last.quotas.to_vec();
     quotas.retain(|(_, subject, quota)| {
@@ -37,6 +39,7 @@ fn after(last: &Bulletin, state: &State) -> Bulletin {
     Bulletin {
         upto: state.catalog.last_commit,
         is_any_relabelling: totals.is_some_and(|totals| totals.relabellings().next().is_some()),
+        spares_nameless,
         quotas: quotas.into(),
         is_whole: true,
         edition,

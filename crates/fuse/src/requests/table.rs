@@ -421,8 +421,8 @@ impl Filesystem for Requests {
     }
 
     fn statfs(&self, request: &Request, file: INodeNo, reply: ReplyStatfs) {
-        let thread = request.pid();
-        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage_at(ino(file))).await, |usage| send_usage(reply, usage));
+        let asker @ Asker { thread, .. } = Asker::of(request);
+        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage_at(ino(file), move || asker.caller_or_user())).await, |usage| send_usage(reply, usage));
     }
 
     fn setxattr(

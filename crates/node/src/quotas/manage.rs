@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
-use shoal_format::quota::{LimitChange, Limits, Problem, Quota, Subject, Top};
+use shoal_format::quota::{Label, LimitChange, Limits, Problem, Quota, Subject, Top};
 use shoal_format::totals::{Amount, Request};
 
 use super::Liability;
@@ -31,7 +31,7 @@ impl Core {
     }
 
     fn quota(&self, subject: Subject) -> Option<Quota> {
-        self.with(|state| state.quotas.table.0.get(&subject).copied())
+        self.with(|state| state.quotas.table.all.get(&subject).copied())
     }
 }
 
@@ -84,7 +84,7 @@ impl Node {
     pub async fn quotas(&self, top: Ino, caller: Caller) -> Result<Vec<ListedQuota>> {
         self.core.ask_about_totals(Request::Ready).await?;
         self.core.settle_quotas(false).await?;
-        let table = self.core.with(|state| state.quotas.table.0.clone());
+        let table = self.core.with(|state| state.quotas.table.all.clone());
         let sees_all = top == Ino::ROOT && caller.reads_everything && caller.covered.is_empty();
         let (mut shown, mut trees) = (Vec::new(), Vec::new());
         for subject in table.keys().copied() {
@@ -98,7 +98,7 @@ impl Node {
         let mut search = self.paths_of(trees, top, caller.clone());
         while let Some(hits) = search.next().await? {
             for hit in hits {
-                if caller.reads_everything || self.may_enter(&caller, hit.ino).await? {
+                if self.may_enter(&caller, hit.ino).await? {
                     shown.push((hit.path, Subject::Tree(hit.ino)));
                 }
             }
@@ -114,6 +114,9 @@ impl Node {
     }
 
     async fn may_enter(&self, caller: &Caller, dir: Ino) -> Result<bool> {
+        if caller.reads_everything {
+            return Ok(true);
+        }
         let judging = self.core.transact(Effect::Reads, |txn| {
             let Some(dir) = File::find(txn, dir, Intent::Pass)? else { return Ok(false) };
             Ok(caller.may_enter(&dir, dir.xattr(txn, ACCESS_ACL)?.as_deref()))
@@ -121,13 +124,16 @@ impl Node {
         judging.await
     }
 
-    /// [`Node::usage`], but by the tightest quotas of the trees that a file is in.
-    pub async fn usage_at(&self, ino: Ino) -> Result<Usage> {
+    /// [`Node::usage`], but by the tightest quotas of the trees that a file is in. A caller that can't enter a
+    /// tree isn't shown that.
+    pub async fn usage_at(&self, ino: Ino, caller: impl FnOnce() -> Caller) -> Result<Usage> {
         let (mut usage, mut tree) = (self.usage().await?, Ino::ROOT);
-        let last = self.core.with(|state| state.quotas.table.0.keys().next_back().copied());
+        let last = self.core.with(|state| state.quotas.table.all.keys().next_back().copied());
         if ino != Ino::ROOT && last > Some(Subject::Tree(Ino::ROOT)) {
             let finding = self.core.transact(Effect::Reads, |txn| File::find(txn, ino, Intent::Pass));
-            tree = finding.await?.map_or(tree, |file| file.label.tree);
+            let label = finding.await?.map_or(Label::PLAIN, |file| file.label);
+            let is_shut_out = label.top.is_some() && !self.may_enter(&caller(), ino).await?;
+            tree = if is_shut_out { label.outer() } else { label.tree };
         }
         let quotas = self.core.with(|state| {
             let over = state.quotas.table.over(tree, None);

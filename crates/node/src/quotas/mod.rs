@@ -71,7 +71,7 @@ impl Quotas {
     }
 
     pub fn add_own(&mut self, lines: impl Iterator<Item = (Line, Amount)>) {
-        for (line, amount) in lines.take_while(|_| !self.table.0.is_empty()) {
+        for (line, amount) in lines.take_while(|_| !self.table.all.is_empty()) {
             for subject in self.table.subjects_of(line) {
                 *self.own.entry(subject).or_default() += amount;
                 self.is_any_tight |= self.is_tight(subject);
@@ -80,7 +80,7 @@ impl Quotas {
     }
 
     fn is_tight(&self, subject: Subject) -> bool {
-        refuses(&self.with_own(subject, &self.table.0[&subject]), RING_CREDIT)
+        refuses(&self.with_own(subject, &self.table.all[&subject]), RING_CREDIT)
     }
 
     fn has_room_for_ring(&self, (tree, uid): (Ino, u32)) -> bool {
@@ -102,28 +102,33 @@ impl Quotas {
 
 impl State {
     pub fn hear_of_quotas(&mut self, bulletin: &Bulletin) {
-        let Quotas { table, unheard, own, is_any_tight, .. } = &mut self.quotas;
+        let Quotas { table, is_any_tight, .. } = &mut self.quotas;
         *is_any_tight |= bulletin.quotas.iter().any(|(.., quota)| refuses(quota, RING_CREDIT));
         if bulletin.is_whole {
-            table.0.clear();
+            table.all.clear();
         }
-        table.0.extend(bulletin.quotas.iter().map(|(_, subject, quota)| (*subject, *quota)));
-        own.clear();
-        let mut unheard = std::mem::take(unheard);
-        unheard.retain(|(number, _)| *number > bulletin.upto);
-        let sums =
-            unheard.iter().map(|(_, sums)| sums).chain(self.items.uncommitted().map(|changes| &changes.sums));
-        self.quotas.add_own(sums.flat_map(Sums::iter));
-        self.quotas.unheard = unheard;
+        table.all.extend(bulletin.quotas.iter().map(|(_, subject, quota)| (*subject, *quota)));
+        table.spares_nameless = bulletin.spares_nameless;
+        self.sum_own(bulletin.upto);
         if bulletin.is_any_relabelling {
             self.offer_to_relabel();
         }
     }
 
+    fn sum_own(&mut self, heard: CommitNo) {
+        self.quotas.own.clear();
+        let mut unheard = std::mem::take(&mut self.quotas.unheard);
+        unheard.retain(|(number, _)| *number > heard);
+        let sums =
+            unheard.iter().map(|(_, sums)| sums).chain(self.items.uncommitted().map(|changes| &changes.sums));
+        self.quotas.add_own(sums.flat_map(Sums::iter));
+        self.quotas.unheard = unheard;
+    }
+
     /// These sums are no longer among the uncommitted changes.
     pub fn note_committed(&mut self, number: CommitNo, sums: Sums) {
         self.quotas.unheard.push_back((number, sums));
-        self.hear_of_quotas(&Bulletin { upto: self.news.quotas.upto, ..Bulletin::default() });
+        self.sum_own(self.news.quotas.upto);
     }
 }
 
@@ -131,7 +136,7 @@ impl Txn<'_> {
     /// Comes after its last change. `is_certain` says that all nodes have committed for it.
     pub fn check_quotas(&mut self, is_certain: bool) -> Step<()> {
         let quotas = &mut self.state.quotas;
-        if quotas.table.0.is_empty() || self.liability == Liability::None {
+        if quotas.table.all.is_empty() || self.liability == Liability::None {
             return Ok(());
         }
         let (mut growth, mut uses_one_up) = (SmallVec::<[(Subject, Amount); 4]>::new(), false);
@@ -144,7 +149,7 @@ impl Txn<'_> {
             }
         }
         for (subject, more) in growth {
-            let quota = quotas.with_own(subject, &quotas.table.0[&subject]);
+            let quota = quotas.with_own(subject, &quotas.table.all[&subject]);
             if !refuses(&quota, more) || quota.is_filling && self.liability == Liability::Settled {
                 let is_used_up = |used| refuses(&Quota { used, ..quota }, Amount::DIRECTORY);
                 uses_one_up |= is_used_up(quota.used + more) && !is_used_up(quota.used);

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use shoal_env::{Instant, Lane, Mark};
 use shoal_format::item::Entry;
 use shoal_format::key::range;
@@ -21,8 +22,9 @@ use crate::state::{Core, State};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Result};
 
-/// Subdirectories go first, so this also bounds the marks at each level.
+/// Subdirectories go first, so these also bound the marks at each level.
 const NAMES_AT_ONCE: usize = 512;
+const PASSES_AT_ONCE: usize = 16;
 const LEASES_BETWEEN_TRIES: u32 = 4;
 
 #[derive(Default)]
@@ -135,30 +137,35 @@ impl Core {
 
     async fn relabel(self: Arc<Self>) {
         let next = |State { relabeller, .. }: &mut State| {
+            let place = relabeller.passes.len().saturating_sub(PASSES_AT_ONCE);
             relabeller.is_running = !relabeller.passes.is_empty();
-            Some((relabeller.passes.pop()?, relabeller.passes.len()))
+            relabeller.is_running.then(|| (relabeller.passes.split_off(place), place))
         };
-        while let Some((mut pass, place)) = self.with(next) {
-            match self.step(&mut pass).await {
-                Ok(true) => self.with(|state| state.relabeller.passes.insert(place, pass)),
-                Ok(false) => {}
-                Err(_) if self.with(|state| state.leaving || state.ending.is_some()) => return,
-                Err(error) => {
-                    warn!(
-                        directory = pass.from.ino.0,
-                        "its files can't all be counted towards their quota yet: {error}"
-                    );
-                    self.with(|state| state.relabeller.failure = Some(error));
-                    let core = self.clone();
-                    self.env.detach(Lane::Bulk, async move {
-                        core.env.sleep(LEASES_BETWEEN_TRIES * core.settings.lease).await;
-                        core.with(|state| state.add_pass(pass));
-                    });
-                }
-            }
+        while let Some((passes, place)) = self.with(next) {
+            let unfinished = join_all(passes.into_iter().map(|pass| self.advance(pass))).await;
+            self.with(|state| {
+                _ = state.relabeller.passes.splice(place..place, unfinished.into_iter().flatten())
+            });
             shoal_env::yield_now().await;
         }
         let _ = self.sync().await;
+    }
+
+    /// Gives the pass back if it can go on at once. One that fails is tried again later.
+    async fn advance(self: &Arc<Self>, mut pass: Pass) -> Option<Pass> {
+        let error = match self.step(&mut pass).await {
+            Ok(goes_on) => return goes_on.then_some(pass),
+            Err(_) if self.with(|state| state.leaving || state.ending.is_some()) => return None,
+            Err(error) => error,
+        };
+        warn!(directory = pass.from.ino.0, "its files can't all be counted towards their quota yet: {error}");
+        self.with(|state| state.relabeller.failure = Some(error));
+        let core = self.clone();
+        self.env.detach(Lane::Bulk, async move {
+            core.env.sleep(LEASES_BETWEEN_TRIES * core.settings.lease).await;
+            core.with(|state| state.add_pass(pass));
+        });
+        None
     }
 
     /// Says whether the pass goes on.

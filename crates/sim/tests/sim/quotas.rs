@@ -132,3 +132,29 @@ fn a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another() {
         create(&other, dir, 0..1).await.unwrap();
     });
 }
+
+#[test]
+fn deleted_files_that_are_kept_for_a_dead_node_do_not_count() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        one.change_quota(Subject::Tree(dir), files(1)).await.unwrap();
+        one.create(dir, b"open", New { open: true, ..New::file(0o644) }).await.unwrap();
+        assert_eq!(create(&other, dir, 0..1).await, Err((0, EXCEEDED)));
+        cluster.process(Machine::Node(0)).strike(Blow::Kill);
+        other.unlink(dir, b"open").await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(create(&other, dir, 0..2).await, Err((1, EXCEEDED)));
+    });
+}
+
+#[test]
+fn a_queue_between_two_nodes_that_stays_below_its_quota_is_never_refused() {
+    unjudged(small(), async |_, [one, other], dir| {
+        one.change_quota(Subject::Tree(dir), files(100)).await.unwrap();
+        for names in (0..5).map(|round| round * 79..(round + 1) * 79) {
+            create(&one, dir, names.clone()).await.unwrap();
+            for name in names {
+                other.unlink(dir, name.to_string().as_bytes()).await.unwrap();
+            }
+        }
+    });
+}

@@ -5,7 +5,6 @@ import mmap
 import os
 import shutil
 import subprocess
-import time
 
 from cluster import Child, M, MiB, eventually, fails, fallocate, kill_leader, read, same, shoal, user, write
 from snapshots import refused, sh
@@ -86,6 +85,8 @@ def a_user_is_limited_and_sees_only_what_it_may():
         for name in range(99):
             write(f"{B}/open/{name}", b"abc")
     same(listed(A, **as_user(1000)), {1000: (20, 57), "open": (19, 57)})
+    with user(1000):
+        same([os.statvfs(f"{B}/{tree}").f_files == 999 for tree in ("open", "shut")], [True, False])
     same((len(listed()), listed(f"{B}/shut")), (5, {".": (0, 0), "inner": (0, 0)}))
     with fails("EDQUOT"):
         os.chown(f"{A}/gift", 1000, 0)
