@@ -31,6 +31,17 @@ def skipping_existing(skips: bool) -> AbstractContextManager[None]:
     return suppress(FileExistsError) if skips else nullcontext()
 
 
+class CheckReport(NamedTuple):
+    """What `check` has found. The volume is clean if there are no problems."""
+
+    files: int
+    directories: int
+    tags: int
+    problems: list[str]
+    #: Of the files that those affect, from the volume's root.
+    paths: list[str]
+
+
 class Snapshot(NamedTuple):
     """One of a volume's snapshots."""
 
@@ -206,6 +217,13 @@ class Volume(ABC, Generic[P]):
     def quotas(self) -> list[Quota]:
         """Your own, and those of the directories that you can enter. Root gets all, from the volume's top."""
         return [Quota(it[0], os.fsdecode(it[1]) or None, *it[2:]) for it in _native.quotas(self._index())]
+
+    def check(self, *, data: bool = False, rate: int | None = None) -> CheckReport:
+        """Checks the whole volume while it is in use, and with `data` the files' contents too.
+
+        `rate` is the most bytes to read a second. Through a mount, only root may.
+        """
+        return CheckReport(*_native.check(self._index(), data, rate))
 
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""

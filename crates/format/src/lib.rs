@@ -33,6 +33,7 @@ pub mod quota;
 pub mod record;
 pub mod release;
 pub mod reservation;
+pub mod scrub;
 pub mod settings;
 pub mod shard;
 pub mod snapshot;
@@ -57,4 +58,5 @@ pub use ids::{CommitNo, DiskAddr, Incarnation, Ino, Slot, SnapshotId, Term, Time
 pub use key::{Key, KeyRange, Kind};
 pub use ledger::{Ledger, Ledgers};
 pub use settings::Settings;
+pub use status::path_text;
 pub use tag::Tag;

@@ -10,6 +10,7 @@ use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
 use shoal_format::quota::{self, Subject};
 use shoal_format::release::{PROTOCOLS, speaking};
+use shoal_format::status::Status;
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
@@ -211,7 +212,16 @@ impl Conversation {
         let caller = caller(node, asker, (device, top), seat);
         match ask {
             Ask::Status => {
-                self.unsent = frame(self.protocol, Ok(Told::Status(Box::new(node.status().await?)))).0
+                let status = Status { damaged_paths: Vec::new(), ..node.status().await? };
+                self.unsent = frame(self.protocol, Ok(Told::Status(status.into()))).0
+            }
+            Ask::Hold if !asker.administers() => return Err(Error::NotAdministrator),
+            Ask::Hold if Prefix::split(top).1 != top => {
+                return Err(Error::Invalid("give a directory outside `.snapshots`"));
+            }
+            Ask::Hold => {
+                self.slow =
+                    Some(Slow::start(node, Lane::Bulk, self.protocol, super::hold::answers(node.clone())))
             }
             Ask::Search(search) => {
                 self.give_hits(node, top, search.begin(node, Vec::new(), top, caller.await?)?)
@@ -247,7 +257,7 @@ impl Conversation {
                     stream::once(listing),
                 ));
             }
-            Ask::ChangeQuota(..) if !asker.may_manage() => return Err(quota::Problem::NotRoot.into()),
+            Ask::ChangeQuota(..) if !asker.administers() => return Err(quota::Problem::NotRoot.into()),
             Ask::ChangeQuota(user, change) => {
                 let (own, subject) =
                     (node.clone(), user.map_or(Subject::Tree(split_top(top)?.1), Subject::User));

@@ -10,6 +10,7 @@
 mod client;
 mod conversation;
 mod covers;
+mod hold;
 mod seats;
 mod witness;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::filter::{Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
+use shoal_format::snapshot::Snapshot;
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
@@ -26,6 +28,7 @@ pub use self::client::{
     change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
 };
 pub use self::conversation::Conversation;
+pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
 
 /// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
@@ -56,6 +59,8 @@ enum Ask {
     Paths(Vec<Ino>),
     Changes(ChangeQuery),
     Du,
+    /// See [`hold`].
+    Hold,
     Quotas,
     /// A user's, or else the directory's.
     ChangeQuota(Option<u32>, shoal_node::LimitChange),
@@ -93,6 +98,7 @@ enum Told {
     Rows(Vec<(Ino, Bytes, Box<[Cell]>)>),
     Changes(Vec<Changed>),
     Amounts(shoal_node::ByUser),
+    Held(Box<Snapshot>),
     Quotas(Vec<shoal_node::ListedQuota>),
 }
 

@@ -34,6 +34,7 @@ mod pruning;
 mod quotas;
 mod returning_blocks;
 mod rings;
+mod scrubs;
 mod searches;
 mod seeds;
 mod sizes;
