@@ -35,8 +35,7 @@ def a_tree_is_limited_on_every_node_by_every_way_in():
             with fails("EDQUOT"):
                 grow()
         with fails("EDQUOT"):
-            for _ in range(99):
-                big.write(bytes(MiB // 4))
+            big.writelines([bytes(MiB // 4)] * 99)
         kill_leader()
         same(listed(A), {"tree": (2, 4 * MiB), "tree/inner": (1, 3 * MiB)})
         # A store changes no size, so it is never refused or lost.
