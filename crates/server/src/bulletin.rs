@@ -9,25 +9,30 @@ use shoal_format::quota::Bulletin;
 use shoal_format::state::State;
 
 #[derive(Default)]
-pub struct Bulletins(Mutex<(Bulletin, Instant)>);
+pub struct Bulletins {
+    /// And until when it serves.
+    latest: Mutex<(Bulletin, Instant)>,
+    /// Until then some node is taken to be silent, and so to keep deleted files from being freed.
+    pub silent_until: Mutex<Instant>,
+}
 
 impl Bulletins {
     pub fn outdate(&self) {
-        self.0.lock().1 = Instant::default();
+        self.latest.lock().1 = Instant::default();
     }
 
     pub fn latest(&self, state: &State, now: Instant, lasts: Duration) -> Bulletin {
-        let (bulletin, until) = &mut *self.0.lock();
+        let (bulletin, until) = &mut *self.latest.lock();
         if now >= *until {
-            (*bulletin, *until) = (after(bulletin, state), now + lasts);
+            let spares_nameless = !state.away.is_empty() || now < *self.silent_until.lock();
+            (*bulletin, *until) = (after(bulletin, state, spares_nameless), now + lasts);
         }
         bulletin.clone()
     }
 }
 
-fn after(last: &Bulletin, state: &State) -> Bulletin {
+fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
     let (totals, edition) = (state.features.totals(), last.edition + 1);
-    let spares_nameless = !state.away.is_empty();
     let mut changed: BTreeMap<_, _> =
         totals.map(|totals| totals.quotas(spares_nameless).all).unwrap_or_default();
     let has_lost_any = last.quotas.iter().any(|(_, subject, _)| !changed.contains_key(subject));

@@ -74,6 +74,13 @@ impl Accountant {
             Request::Settle { is_urgent } => {
                 let patience = if is_urgent { 2 * self.settings.heartbeat } else { 4 * self.settings.lease };
                 let _ = self.env.timeout(patience, self.have_all_commit()).await;
+                let (now, lease) = (self.env.now(), self.settings.lease);
+                if self
+                    .members
+                    .with_roster(|roster| roster.seats.values().any(|seat| now > seat.last_heard + lease / 2))
+                {
+                    *self.backlog.bulletins.silent_until.lock() = now + lease;
+                }
                 self.backlog.bulletins.outdate();
             }
             Request::LimitUser { uid, change } => {

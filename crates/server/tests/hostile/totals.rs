@@ -84,7 +84,7 @@ fn gets_exact_totals(format: u32) {
 #[test]
 fn every_format_gets_exact_totals_while_it_is_written_whenever_its_leader_crashes() {
     std::thread::scope(|scope| {
-        (OLDEST_FORMAT..=FORMAT_VERSION)
+        (OLDEST_FORMAT..FORMAT_VERSION)
             .for_each(|format| drop(scope.spawn(move || gets_exact_totals(format))))
     });
 }

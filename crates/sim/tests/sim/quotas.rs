@@ -138,9 +138,10 @@ fn deleted_files_that_are_kept_for_a_dead_node_do_not_count() {
     unjudged(small(), async |cluster, [one, other], dir| {
         one.change_quota(Subject::Tree(dir), files(1)).await.unwrap();
         one.create(dir, b"open", New { open: true, ..New::file(0o644) }).await.unwrap();
+        other.unlink(dir, b"open").await.unwrap();
+        cluster.world.sleep(2 * SECOND).await;
         assert_eq!(create(&other, dir, 0..1).await, Err((0, EXCEEDED)));
         cluster.process(Machine::Node(0)).strike(Blow::Kill);
-        other.unlink(dir, b"open").await.unwrap();
         cluster.world.sleep(5 * SECOND).await;
         assert_eq!(create(&other, dir, 0..2).await, Err((1, EXCEEDED)));
     });
