@@ -339,6 +339,7 @@ async fn read_checkpoint(
     let (features, _) = codec::decode_front::<Features>(&bytes, "checkpoint")?;
     features.check_known()?;
     features.state::<Snapshots>(features::SNAPSHOTS)?;
+    features.state::<shoal_format::forfeit::Forfeiting>(features::FORFEITS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)
 }
 

@@ -86,6 +86,8 @@ pub enum Mark {
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,
+    LocksForfeited,
+    NodeRestored,
     EvictionBegun,
     DiskOffered,
     DiskAdded,
@@ -222,6 +224,10 @@ pub enum Milestone {
     Froze { counter: u64 },
     /// An incarnation is durably closed, and this was its last commit. May be repeated.
     Closed { who: Incarnation, counter: u64 },
+    /// Others may get an incarnation's locks from now on, and this was its last commit.
+    Forfeiting { who: Incarnation, counter: u64 },
+    /// That is over, and it keeps its changes. May be repeated.
+    Restored(Incarnation),
 }
 
 #[derive(Debug)]

@@ -18,9 +18,11 @@ pub const RESERVE: &str = "reserve";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// A node has [forfeited](crate::forfeit) locks.
+pub const FORFEITS: &str = "forfeits";
 
 /// All that this program knows.
-const KNOWN: [&str; 3] = [RESERVE, SHORT_ITEMS, SNAPSHOTS];
+const KNOWN: [&str; 4] = [RESERVE, SHORT_ITEMS, SNAPSHOTS, FORFEITS];
 
 /// Those that are on, by name, each with its own part of the volume's state.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ pub mod features;
 pub mod file_lock;
 pub mod filter;
 pub mod follow;
+pub mod forfeit;
 mod frame;
 pub mod free;
 pub mod ids;

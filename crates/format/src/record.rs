@@ -145,6 +145,12 @@ pub enum Record {
     DiskListed(ListedDisk),
     /// The snapshots change, or the space that they hold.
     Snapshots(Step),
+    /// A node begins to [forfeit](crate::forfeit) locks, or has given up all that it forfeited under this token.
+    Forfeit {
+        who: Incarnation,
+        token: u64,
+        is_over: bool,
+    },
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

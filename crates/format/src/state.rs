@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
+use crate::forfeit::Forfeiting;
 use crate::record::{Record, Refusal, require};
 use crate::snapshot::Snapshots;
 use crate::superblock::Label;
@@ -66,6 +67,30 @@ impl State {
         self.features.state(features::SNAPSHOTS).expect("it is checked as a checkpoint is read")
     }
 
+    pub fn forfeiting(&self) -> Forfeiting {
+        self.features.state(features::FORFEITS).expect("it is checked as a checkpoint is read")
+    }
+
+    /// `None` if the record leaves them as they are.
+    fn forfeiting_after(&self, record: &Record) -> Result<Option<Forfeiting>, Refusal> {
+        let mut all = self.forfeiting();
+        match *record {
+            Record::Committed { by, .. } if all.contains_key(&by) => {
+                return Err(Refusal(format!("incarnation {by} is forfeiting its locks")));
+            }
+            Record::Forfeit { who, token, is_over: false } => {
+                require!(self.features.has(features::FORFEITS), "the volume lacks the feature for forfeits");
+                all.insert(who, token)
+            }
+            Record::Forfeit { who, token, .. } if all.get(&who) == Some(&token) => all.remove(&who),
+            Record::Closed { who, .. } | Record::Away { who, .. } if all.contains_key(&who) => {
+                all.remove(&who)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(all))
+    }
+
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
     pub fn apply(&mut self, record: &Record) -> Result<ExtentSet, Refusal> {
         if let Record::Merged { merge, .. } = record {
@@ -85,6 +110,7 @@ impl State {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");
             snapshots = Some(self.snapshots().after(step)?);
         }
+        let forfeiting = self.forfeiting_after(record)?;
         let mut effect = self.catalog.judge(record)?;
         let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
         self.accounts.all_in_use(&runs)?;
@@ -92,6 +118,7 @@ impl State {
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
         snapshots.inspect(|snapshots| self.features.set_state(features::SNAPSHOTS, snapshots));
+        forfeiting.inspect(|all| self.features.set_state(features::FORFEITS, all));
         match record {
             Record::FeatureOn { name } => self.features.turn_on(name),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),

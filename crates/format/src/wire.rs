@@ -87,6 +87,8 @@ pub enum Purpose {
     Locks(LocksHello),
     /// The warden of this member's mount. [`crate::warden`] has the rest.
     Warden(Incarnation),
+    /// A member that has [forfeited](crate::forfeit) locks asks to be closed. Answered by [`Greeting::Fenced`].
+    Retire(Incarnation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -147,6 +149,8 @@ pub enum Greeting {
     Searching,
     /// No answer yet: a long hello is still arriving, or its locks are being entered. It promises nothing.
     Working,
+    /// The node is to give up these locks, and say hello again.
+    Forfeited(crate::forfeit::Forfeited),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

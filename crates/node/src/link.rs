@@ -125,6 +125,11 @@ impl Link {
             .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::Announce(..), .. }));
     }
 
+    /// Some of them rest on locks that we held. Their operations ask again.
+    pub fn abandon_lock_requests(&mut self) {
+        self.pending.retain(|_, pending| matches!(pending.message, ToServer::Call { .. }));
+    }
+
     pub fn call(&mut self, call: Call, now: Instant) -> Answer {
         self.request(|id| ToServer::Call { id, call }, None, now)
     }
@@ -226,6 +231,17 @@ impl State {
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),
+        }
+    }
+
+    /// Takes `reply` for the answer to the commit with this counter, if that awaits one.
+    pub fn answer_commit(&mut self, counter: u64, reply: Reply) {
+        let id = self.link.pending.iter().find_map(|(id, pending)| match &pending.message {
+            ToServer::Call { call: Call::Commit(commit, ..), .. } if commit.counter == counter => Some(*id),
+            _ => None,
+        });
+        if let Some(id) = id {
+            self.receive_reply(id, reply);
         }
     }
 

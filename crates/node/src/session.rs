@@ -1,6 +1,7 @@
 //! Finds the leader, stays connected to it, and keeps the lease.
 //!
-//! A node that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
+//! A node that has been silent may have to give up some locks first (`locks/forfeit.rs`).
+//! One that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
 //! committed, and it held no file locks. If not, it ends: no later sync may vouch for lost changes.
 
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
+use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::spread::LockMap;
@@ -18,6 +20,7 @@ use shoal_format::{Incarnation, Term};
 use tokio::sync::Notify;
 use tracing::{debug, info, warn};
 
+use crate::locks::Forfeit;
 use crate::state::{Core, Ending, Life};
 use crate::{Error, Result, lock_servers, search};
 
@@ -204,6 +207,9 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
             return Ok(());
         }
         Greeting::Fenced { counter } => return fenced(core, counter),
+        Greeting::Forfeited(forfeited) if forfeited.is_sound() => {
+            return forfeit(core, forfeited, patience).await;
+        }
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
@@ -287,6 +293,24 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
         silence += interval.min(env.now() - began);
         if core.with(|state| state.link.last_heard) >= since {
             (silence, since) = (Duration::ZERO, env.now());
+        }
+    }
+}
+
+async fn forfeit(core: &Core, forfeited: Forfeited, patience: Duration) -> Result<()> {
+    let who = core.with(|state| state.life.as_ref().map(|life| life.who)).ok_or_else(Error::unexpected)?;
+    match core.with(|state| state.forfeit(forfeited)) {
+        Forfeit::Done => Ok(()),
+        Forfeit::NotYet => {
+            Err(no_leader("locks were taken from this node, and its kernel has yet to drop their pages"))
+        }
+        Forfeit::Retire => {
+            let greeted = greet(&core.env, &core.volume, 4 * patience, || Purpose::Retire(who)).await;
+            match greeted.map_err(no_leader)?.greeting {
+                Greeting::Fenced { counter } => fenced(core, counter),
+                Greeting::Evicted => Err(Error::Evicted),
+                _ => Err(Error::unexpected()),
+            }
         }
     }
 }

@@ -143,7 +143,7 @@ impl Backlog {
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
             written: self.first_disk.written(),
-            is_any_away: !published.state.away.is_empty(),
+            is_any_away: !published.state.away.is_empty() || !published.state.forfeiting().is_empty(),
             is_read_only: budget.sizes.is_read_only,
             has_long_items: self.long_items.are_waiting(),
             newest_snapshot: self.allocator.newest_snapshot(),

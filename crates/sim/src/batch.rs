@@ -17,7 +17,7 @@ use crate::Outcome;
 const STUCK: Duration = Duration::from_secs(120);
 
 /// The paths that a batch must reach, or it has proved too little.
-const RARE: [Mark; 30] = [
+const RARE: [Mark; 31] = [
     Mark::FencedIoRefused,
     Mark::WritesResent,
     Mark::StoreSilent,
@@ -31,6 +31,7 @@ const RARE: [Mark; 30] = [
     Mark::DirectoryBusy,
     Mark::VacancyGranted,
     Mark::NodeFenced,
+    Mark::NodeRestored,
     Mark::CompactionResumed,
     Mark::HardLimit,
     Mark::SearchRefused,

@@ -155,18 +155,18 @@ impl Core {
             let holding = self.transact(Effect::Reads, |txn| {
                 File::load_dir(txn, dir, Intent::Read)?;
                 txn.state.pin(pinned.1, Pins::from_iter([(range::body(dir), Intent::Read)]));
-                Ok((txn.state.life().who, txn.state.items.has_changes_in(keys)))
+                Ok(txn.state.items.has_changes_in(keys))
             });
             // Nobody recalls what we hold exclusively ourselves.
-            let (who, has_own_changes) = holding.await?;
+            let has_own_changes = holding.await?;
             if has_own_changes {
                 self.sync().await?;
             }
             // By the session. The connection for searches may still lead to a leader that has been replaced.
             let reply = self.call(Call::Locate { ranges: vec![keys.clone()], view: None }).await?;
             let Reply::Located { shards, runs, .. } = reply else { return Err(Error::unexpected()) };
-            // A fence takes the lock, pinned or not.
-            if self.with(|state| state.is(who)) {
+            // A fence or a forfeit takes the lock, and the pin with it.
+            if self.with(|state| !state.locks.pins_of(pinned.1).is_empty()) {
                 return Ok(Layers { shards, runs, leaves: Vec::new() });
             }
         }

@@ -4,6 +4,7 @@
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
 mod counters;
+mod forfeit;
 mod growth;
 mod held_names;
 mod loans;
@@ -35,6 +36,7 @@ use shoal_format::{Ino, Key, KeyRange, Kind, TreeVersion};
 use smallvec::SmallVec;
 
 use self::counters::Counters;
+pub use self::forfeit::Forfeit;
 pub use self::growth::Growth;
 pub use self::held_names::HeldName;
 pub use self::loans::{ANY_WRITER, Loans};

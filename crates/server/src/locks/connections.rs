@@ -5,6 +5,7 @@
 //! what is sent about them is kept until the node has had its welcome.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
@@ -15,6 +16,7 @@ use shoal_format::{Incarnation, Ino, Key, KeyRange, Slot};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::table::Taken;
 use super::{Disconnected, Holder, Locks, State};
 
 /// What a hello says that its node holds.
@@ -193,6 +195,27 @@ impl Locks {
             state.connections.entry(holder).and_modify(|connection| connection.stage = Stage::Broken);
             state.file_locks.hang_up(holder);
         });
+    }
+
+    /// Whether a fence could cost its node anything: a change, or a program's lock.
+    pub fn has_stake(&self, holder: Holder) -> bool {
+        let State { table, file_locks, .. } = &*self.lock();
+        table.may_write(holder) || file_locks.has_any(holder)
+    }
+
+    /// From now on, others get what they need of its locks on keys. Whoever waits for its stamp asks for the lock instead.
+    pub fn take_from(&self, holder: Holder) {
+        self.with(|State { table, tallies, .. }| {
+            if tallies.awaited().contains(&holder) {
+                tallies.retain(|_| false);
+            }
+            table.take_from(holder);
+        });
+    }
+
+    /// Gives all that has been taken.
+    pub fn stop_taking_from(&self, holder: Holder) -> Arc<Taken> {
+        self.lock().table.stop_taking_from(holder)
     }
 
     /// Hands on the locks of nodes that are fenced.

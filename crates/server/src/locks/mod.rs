@@ -87,7 +87,9 @@ struct State {
 
 /// Whom somebody is waiting for.
 pub struct Awaited {
+    /// For their locks on keys, and for their programs' locks on files.
     pub holders: BTreeSet<Holder>,
+    pub file_lockers: BTreeSet<Holder>,
     /// The nodes that have yet to declare their locks, since any request may be for one of those.
     pub undeclared: bool,
 }
@@ -259,7 +261,8 @@ impl Locks {
     pub fn awaited(&self) -> Awaited {
         let State { table, file_locks, tallies, .. } = &*self.state.lock();
         Awaited {
-            holders: &(&table.awaited() | &tallies.awaited()) | &file_locks.awaited(table.silent()),
+            holders: &table.awaited() | &tallies.awaited(),
+            file_lockers: file_locks.awaited(table.silent()),
             undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
         }
     }

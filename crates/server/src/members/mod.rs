@@ -4,11 +4,15 @@
 //! nothing. An outage that hits everybody doesn't count against it (`outages`). Nor is it fenced while its kernel
 //! may still answer from its cache (`wardens`).
 //!
-//! Then, in this order: it is closed in the journal, which ends its commits; it is fenced
+//! Then it forfeits the locks that are needed, and stays (`forfeits`). It is fenced only if that won't do, if it has nothing
+//! to lose, or if it stays away for too long.
+//!
+//! A fence goes in this order: it is closed in the journal, which ends its commits; it is fenced
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
 mod away;
+mod forfeits;
 mod knocks;
 mod leases;
 mod lock_servers;
@@ -55,6 +59,8 @@ use crate::view;
 /// A leader that has lost most nodes steps aside after a lease, or this long if that is sooner. Every sync is waiting.
 const LONGEST_DEAFNESS: Duration = Duration::from_secs(15);
 
+const LOCKS_NEEDED: &str = "its lease is over and another node needs its locks";
+
 pub struct Members {
     env: Env,
     settings: Settings,
@@ -89,7 +95,7 @@ impl Members {
         Tools { env, settings, volume, published, journal, locks, events }: Tools,
         took_lead: Instant,
     ) -> Self {
-        let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
+        let roster = Mutex::new(Roster::new(&published.read().state, &settings, took_lead));
         let (notices, lock_servers, countdowns, closed) = Default::default();
         let members = Self {
             env,
@@ -150,6 +156,13 @@ impl Members {
         self.published.read().state.accounts.evicted.contains(&who)
     }
 
+    async fn close(&self, accused: Accused, record: Record) {
+        // Refused only if it has just left by itself.
+        if self.journal.append(record).await.is_ok() {
+            self.events.note_fence(accused);
+        }
+    }
+
     fn accuse(&self, who: Incarnation, why: &'static str, silence: Duration) -> Accused {
         let name = self.published.read().state.accounts.members.get(&who).map(|member| member.name.clone());
         Accused { who, name: name.unwrap_or_default(), why, silence }
@@ -159,8 +172,9 @@ impl Members {
 enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
     StepAside,
-    /// These are to be fenced, for these reasons and by these records. The flag says whether most nodes are in touch.
-    Close(Vec<(Accused, Record)>, bool),
+    /// These are to be fenced, for these reasons and by these records. One with no record is to forfeit its locks.
+    /// The flag says whether most nodes are in touch.
+    Close(Vec<(Accused, Option<Record>)>, bool),
 }
 
 /// Runs until this leader should step aside. `servers` counts those that it is in touch with, and itself.
@@ -176,6 +190,7 @@ pub async fn watch(
     let mut outages = Outages::new(settings, turns_given() > 0, env.now());
     let mut retelling = Retelling::default();
     let (mut knocks, patience) = (Knocks::new(env.now()), settings.lease.min(LONGEST_DEAFNESS));
+    members.close_inherited_forfeits().await;
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
@@ -217,11 +232,9 @@ pub async fn watch(
                 return Ok(());
             }
             Verdict::Close(silent, in_touch) => {
-                let close = async |(accused, record)| {
-                    // Refused only if it has just left by itself.
-                    if journal.append(record).await.is_ok() {
-                        members.events.note_fence(accused);
-                    }
+                let close = async |(accused, record)| match record {
+                    Some(record) => members.close(accused, record).await,
+                    None => _ = members.begin_forfeit(accused).await,
                 };
                 join_all(silent.into_iter().map(close)).await;
                 if turns > 0 && in_touch {
@@ -271,10 +284,12 @@ fn judge(
     let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
     let (mut silent, mut must_move) = (Vec::new(), false);
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let is_needed = seat.undeclared && awaited.undeclared
-            || seat.holder.is_some_and(|holder| awaited.holders.contains(&holder))
+        let is_among = |holders: &BTreeSet<_>| seat.holder.is_some_and(|holder| holders.contains(&holder));
+        let is_fence_needed = seat.undeclared && awaited.undeclared
+            || is_among(&awaited.file_lockers)
             || members.lock_servers.await_node(*who)
             || members.notices.awaits_commit_of(*who);
+        let is_needed = is_fence_needed || is_among(&awaited.holders);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
@@ -296,7 +311,17 @@ fn judge(
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
         } else if is_needed && is_to_blame {
-            "its lease is over and another node needs its locks"
+            if !is_fence_needed
+                && silence(seat) <= settings.absence_timeout
+                && members.is_worth_keeping(*who, seat)
+            {
+                if members.take_locks(seat) {
+                    seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
+                    silent.push((members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard), None));
+                }
+                continue;
+            }
+            LOCKS_NEEDED
         } else if silence(seat) > settings.absence_timeout {
             "it has been silent for too long"
         } else {
@@ -311,7 +336,7 @@ fn judge(
         } else {
             Record::Closed { who, has_orphans: true }
         };
-        silent.push((members.accuse(who, why, now - seat.last_heard), record));
+        silent.push((members.accuse(who, why, now - seat.last_heard), Some(record)));
     }
     if must_move && roster.lock_map.is_some() {
         members.lock_servers.complain("a node lacks a size whose writer has gone".into());

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_env::{Instant, Outbox};
-use shoal_format::accounts::Accounts;
 use shoal_format::spread::LockMap;
+use shoal_format::state::State;
 use shoal_format::wire::ToNode;
 use shoal_format::{Incarnation, Settings};
 
+use super::forfeits::Forfeit;
 use super::leases::Leases;
 use crate::locks::Holder;
 
@@ -38,6 +39,7 @@ pub struct Seat {
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
     pub closing: bool,
+    pub(super) forfeit: Forfeit,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
     /// How often the locks had moved when its fence was due although a follower lacked a size.
@@ -55,6 +57,7 @@ impl Seat {
             last_heard: now,
             undeclared: false,
             closing: false,
+            forfeit: Forfeit::No,
             has_unsafe_sendfile: false,
             moves_when_due: None,
             attempt: 0,
@@ -69,8 +72,11 @@ impl Seat {
 }
 
 impl Roster {
-    pub fn new(accounts: &Accounts, settings: &Settings, took_lead: Instant) -> Self {
-        let seat = |(who, _)| (who, Seat { undeclared: true, ..Seat::new(took_lead) });
+    pub fn new(state: &State, settings: &Settings, took_lead: Instant) -> Self {
+        let (accounts, forfeiting) = (&state.accounts, state.forfeiting());
+        let seat = |(who, _)| {
+            (who, Seat { undeclared: true, closing: forfeiting.contains_key(&who), ..Seat::new(took_lead) })
+        };
         let seats: BTreeMap<_, _> = accounts.open_nodes().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
         Self {
@@ -87,9 +93,9 @@ impl Roster {
 
     /// The seat of `who`, if `holder` still speaks for it.
     pub fn seat(&mut self, who: Incarnation, holder: Holder) -> Option<&mut Seat> {
-        self.seats
-            .get_mut(&who)
-            .filter(|seat| seat.holder == Some(holder) && !seat.closing && !seat.undeclared)
+        self.seats.get_mut(&who).filter(|seat| {
+            seat.holder == Some(holder) && !seat.closing && !seat.undeclared && seat.forfeit == Forfeit::No
+        })
     }
 
     /// A node sends its calls again in the order of their ids, and a hello's `attempt` is above all that it had made by then.
@@ -102,6 +108,21 @@ impl Roster {
     /// Whether `who` is being fenced, or has connected again since it sent this hello.
     pub fn is_too_late(&self, who: Incarnation, attempt: u64) -> bool {
         self.seats.get(&who).is_some_and(|seat| seat.closing || attempt < seat.attempt)
+    }
+
+    /// Whether `who` may believe that it has locks which were taken.
+    pub fn is_forfeiting(&self, who: Incarnation) -> bool {
+        self.seats
+            .get(&who)
+            .is_some_and(|seat| matches!(seat.forfeit, Forfeit::Beginning | Forfeit::UnderWay(_)))
+    }
+
+    /// This hello declares none of them. Nor does a later one, but an earlier one may.
+    pub(super) fn end_forfeit(&mut self, who: Incarnation, token: u64, attempt: u64, now: Instant) {
+        if let Some(seat) = self.seats.get_mut(&who).filter(|seat| seat.forfeit == Forfeit::UnderWay(token)) {
+            (seat.forfeit, seat.attempt, seat.last_heard, seat.long_hellos) =
+                (Forfeit::Ending(token), attempt, now, 0);
+        }
     }
 
     /// Counts a long hello, and says whether its node is to be [heard](Self::hear) while it waits for the answer.

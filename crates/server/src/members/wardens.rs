@@ -64,6 +64,11 @@ fn question(seat: &Seat) -> u64 {
 }
 
 impl Wardens {
+    /// If so, its mount has ended.
+    pub fn has_gone(&self, who: Incarnation) -> bool {
+        self.gone.lock().contains(&who)
+    }
+
     /// For a node whose lease is over.
     pub fn lingers(&self, who: Incarnation, seat: &Seat) -> bool {
         let lingers = |line: &Arc<Line>| {

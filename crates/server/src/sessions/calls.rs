@@ -112,7 +112,10 @@ impl Session<'_> {
         match reply {
             Ok(reply) => Ok(Some(reply)),
             // It learns that it is fenced, and how far it got, when it reconnects.
-            Err(refusal) if parts.journal.ahead(|accounts| accounts.open(self.who).is_err()).0 => {
+            Err(refusal)
+                if parts.journal.ahead(|accounts| accounts.open(self.who).is_err()).0
+                    || self.with_roster(|_| ()).is_err() =>
+            {
                 Err(broken(refusal))
             }
             Err(refusal) => {

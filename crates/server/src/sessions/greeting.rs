@@ -5,9 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future;
+use futures::channel::oneshot;
+use futures::{FutureExt, future};
 use shoal_env::{Mark, Outbox};
-use shoal_format::accounts::Standing;
+use shoal_format::forfeit::Forfeited;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::record::Record;
 use shoal_format::spread::LockMap;
@@ -16,7 +17,7 @@ use shoal_format::{Incarnation, Ino, codec};
 use tracing::{error, info};
 
 use super::{Parts, broken, changes};
-use crate::locks::{Declared, Holder};
+use crate::locks::{Declared, Holder, LANE};
 use crate::members::{Posted, Roster};
 use crate::status;
 
@@ -76,7 +77,9 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(parts, order).await)
             }
-            Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
+            Hello { purpose: Purpose::Resume { who, .. } | Purpose::Retire(who), .. }
+                if parts.members.has_evicted(who) =>
+            {
                 Greeting::Evicted
             }
             Hello { purpose: Purpose::Join { name, token, attempt }, .. } => {
@@ -90,21 +93,50 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
                 }
             }
             Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
-                let standing =
-                    parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
-                if let Some((Standing::Open, _)) = standing {
-                    parts.env.mark(Mark::LocksRedeclared);
-                    let declared = Declared { locks: &locks, file_locks: &file_locks };
-                    return welcome(parts, who, declared, &behind, attempt, outbox).await;
+                let forfeited = parts.members.end_forfeit(who, &locks, attempt).await?;
+                let last =
+                    parts.published.read().state.accounts.open(who).map(|it| (it.counter, it.last_commit));
+                match last {
+                    Ok(_) if forfeited.is_empty() => {
+                        parts.env.mark(Mark::LocksRedeclared);
+                        let declared = Declared { locks: &locks, file_locks: &file_locks };
+                        return welcome(parts, who, declared, &behind, attempt, outbox).await;
+                    }
+                    Ok((counter, number)) => Greeting::Forfeited(Forfeited {
+                        locks: forfeited,
+                        counter,
+                        number,
+                        news: parts.backlog.news(),
+                    }),
+                    Err(_) => fenced(parts, who).await?,
                 }
-                // A deposed leader wouldn't know the members that joined after its time.
-                parts.heartbeat.confirm().await;
-                Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
+            }
+            Hello { purpose: Purpose::Retire(who), .. } => {
+                // It must be closed even if it hangs up.
+                let (members, (done, closed)) = (parts.members.clone(), oneshot::channel());
+                parts
+                    .env
+                    .detach(LANE, async move { _ = members.let_retire(who).map(|()| done.send(())).await });
+                let _ = closed.await;
+                fenced(parts, who).await?
             }
         }
     };
     outbox.send(&greeting);
     Ok(None)
+}
+
+async fn fenced(parts: &Parts, who: Incarnation) -> io::Result<Greeting> {
+    let counter = {
+        let accounts = &parts.published.read().state.accounts;
+        if accounts.open(who).is_ok() {
+            return Err(broken("the node isn't closed yet"));
+        }
+        accounts.members.get(&who).map(|member| member.counter)
+    };
+    // A deposed leader wouldn't know the members that joined after its time.
+    parts.heartbeat.confirm().await;
+    Ok(Greeting::Fenced { counter })
 }
 
 /// A peer that has only missed a restart of the store asks the disk who leads, and so learns of it, before it tries again.
@@ -168,7 +200,7 @@ async fn welcome(
     let slot_if_in_time = |roster: &Roster| {
         // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
         let slot = parts.published.read().state.accounts.open(who).map_err(broken)?.slot;
-        if roster.is_too_late(who, attempt) || roster.moves != moves {
+        if roster.is_too_late(who, attempt) || roster.is_forfeiting(who) || roster.moves != moves {
             Err(broken("the hello is too late"))
         } else {
             Ok(slot)

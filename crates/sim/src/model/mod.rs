@@ -7,6 +7,7 @@
 //! - **P1.** When an incarnation is closed, the changes after its last commit are taken out of the
 //!   history, and the tree is made again from the rest. So what survives is a prefix of whole
 //!   operations. No synced change may be among those taken, and no sync may vouch for one later.
+//!   The same goes for one that forfeits locks, unless it comes back: see `limbo`.
 //! - **P3 and P5.** See `search`.
 //!
 //! Which commit holds which changes is taken from the cluster's own word, in [`Milestone`]s. That
@@ -14,6 +15,7 @@
 
 mod contents;
 mod file_locks;
+mod limbo;
 mod op;
 mod search;
 mod snapshots;
@@ -54,6 +56,7 @@ pub struct Model {
     versions: BTreeMap<Ino, Vec<Version>>,
     nodes: Vec<Node>,
     closed: BTreeSet<Incarnation>,
+    limbos: BTreeMap<Incarnation, limbo::Limbo>,
     file_locks: Vec<(Incarnation, FileLock)>,
     calls: BTreeMap<Moment, Call>,
     snapshots: BTreeMap<String, snapshots::Snapshot>,
@@ -86,6 +89,7 @@ struct Node {
 }
 
 /// A call that is under way, and all that it could rightly have given so far.
+#[derive(Clone)]
 struct Call {
     by: NodeId,
     op: Op,
@@ -163,8 +167,11 @@ impl Model {
 
     pub fn begin(&mut self, by: NodeId, op: Op) -> Moment {
         let mut call = Call { by, op, answers: Vec::new(), errors: Vec::new(), reached: BTreeSet::new() };
-        call.look(&self.tree, &self.nodes[by.0]);
         let began = self.now();
+        for limbo in self.limbos.values_mut() {
+            limbo.calls.entry(began).or_insert(call.clone()).look(&limbo.tree, &self.nodes[by.0]);
+        }
+        call.look(&self.tree, &self.nodes[by.0]);
         self.calls.insert(began, call);
         began
     }
@@ -178,10 +185,15 @@ impl Model {
     /// A call that is given up must have changed nothing.
     pub fn abandon(&mut self, began: Moment) {
         self.calls.remove(&began);
+        self.limbos.values_mut().for_each(|limbo| _ = limbo.calls.remove(&began));
     }
 
     pub fn end(&mut self, began: Moment, outcome: Result<&Answer, &Error>) -> Verdict {
         let Call { by, op, answers, errors, .. } = self.calls.remove(&began).expect("it has begun");
+        if outcome.err().is_none_or(|error| errors.contains(error) || matches!(error, Error::Invalid(_))) {
+            self.limbos.values_mut().for_each(|limbo| limbo.judge(began, outcome));
+        }
+        self.abandon(began);
         let got = match outcome {
             Ok(got) => got,
             Err(Error::NoSpace) if self.may_be_full && op.is_change() => return Ok(()),
@@ -262,6 +274,10 @@ impl Model {
                     .for_each(|change| change.commit = Some(counter));
             }
             (_, Milestone::Closed { who, counter }) if self.closed.insert(who) => self.fence(who, counter)?,
+            (_, Milestone::Forfeiting { who, counter }) if !self.closed.contains(&who) => {
+                self.begin_limbo(who, counter)?
+            }
+            (_, Milestone::Restored(who)) => self.restore(who)?,
             _ => {}
         }
         Ok(())
@@ -271,6 +287,7 @@ impl Model {
         let (refusals, who) = (self.tree.refusals(op), self.nodes[by.0].who);
         ensure!(refusals.is_empty(), "{op:?} succeeded; expected {refusals:?}");
         ensure!(!self.closed.contains(&who), "{op:?} succeeded after incarnation {who} was closed");
+        ensure!(!self.limbos.contains_key(&who), "{op:?} succeeded while incarnation {who} was forfeiting");
         let new = if let Answer::Facts(facts) = got { facts.ino } else { Ino::VOLUME };
         if matches!(op, Op::Create { .. } | Op::CreateUnnamed { .. }) {
             ensure!(!self.versions.contains_key(&new), "{op:?} gave inode {new} a second time");
@@ -291,23 +308,58 @@ impl Model {
     }
 
     fn fence(&mut self, who: Incarnation, last_commit: u64) -> Verdict {
+        if self.limbos.remove(&who).is_none() {
+            self.take_out(who, last_commit)?;
+        }
+        for change in self.history.iter().filter(|change| change.who == who && change.fate == Fate::Lost) {
+            ensure!(
+                change.commit.is_none_or(|it| it > last_commit),
+                "{:?} was committed in limbo",
+                change.op
+            );
+            self.nodes[change.by.0].has_lost = true;
+        }
+        for node in self.nodes.iter_mut().filter(|node| node.who == who) {
+            node.opens.values_mut().for_each(|(_, is_sure)| *is_sure = false);
+        }
+        self.rebuild(who)
+    }
+
+    fn take_out(&mut self, who: Incarnation, last_commit: u64) -> Verdict {
         let now = self.now();
         for change in self.history.iter_mut().filter(|change| change.who == who) {
             if change.commit.is_none_or(|commit| commit > last_commit) {
                 ensure!(change.fate == Fate::Open, "{:?} was synced, and is lost", change.op);
                 tracing::debug!("lost: {:?}", change.op);
-                (change.fate, self.nodes[change.by.0].has_lost) = (Fate::Lost, true);
+                change.fate = Fate::Lost;
             } else if change.fate == Fate::Open {
                 change.fate = Fate::DurableSince(now);
             }
         }
-        for node in self.nodes.iter_mut().filter(|node| node.who == who) {
-            node.opens.values_mut().for_each(|(_, is_sure)| *is_sure = false);
-        }
-        self.tree = Tree::default();
-        for Change { op, new, .. } in self.history.iter().filter(|change| change.fate != Fate::Lost) {
-            ensure!(self.tree.refusals(op).is_empty(), "{op:?} was built on what incarnation {who} has lost");
-            self.tree.apply(op, *new);
+        Ok(())
+    }
+
+    /// For when changes of `cause` have been taken out, or put back.
+    fn rebuild(&mut self, cause: Incarnation) -> Verdict {
+        let build = |with: Option<Incarnation>| {
+            let mut tree = Tree::default();
+            for Change { op, new, .. } in
+                self.history.iter().filter(|it| it.fate != Fate::Lost || Some(it.who) == with)
+            {
+                ensure!(
+                    tree.refusals(op).is_empty(),
+                    "{op:?} doesn't go with what incarnation {cause} has lost or kept"
+                );
+                tree.apply(op, *new);
+            }
+            Ok(tree)
+        };
+        self.tree = build(None)?;
+        for (who, limbo) in &mut self.limbos {
+            match build(Some(*who)) {
+                Ok(tree) => limbo.tree = tree,
+                Err(objection) => _ = limbo.objection.get_or_insert(objection),
+            }
         }
         self.look_again();
         Ok(())
@@ -315,5 +367,8 @@ impl Model {
 
     fn look_again(&mut self) {
         self.calls.values_mut().for_each(|call| call.look(&self.tree, &self.nodes[call.by.0]));
+        for limbo::Limbo { tree, calls, .. } in self.limbos.values_mut() {
+            calls.values_mut().for_each(|call| call.look(tree, &self.nodes[call.by.0]));
+        }
     }
 }

@@ -33,6 +33,10 @@ impl Held {
         self.by_bytes.iter().map(Intervals::steps).sum()
     }
 
+    pub fn has_any(&self, holder: Holder) -> bool {
+        self.by_holder.contains_key(&holder)
+    }
+
     /// Up to `most` of other owners' locks that keep `holder` from taking `lock`.
     pub fn in_the_way(&self, holder: Holder, lock: &FileLock, most: usize) -> Vec<(Holder, FileLock)> {
         let place = &place(lock.owner, &lock.bytes);

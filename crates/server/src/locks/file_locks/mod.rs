@@ -125,6 +125,10 @@ impl FileLocks {
         Some(locks)
     }
 
+    pub fn has_any(&self, holder: Holder) -> bool {
+        self.held.has_any(holder)
+    }
+
     /// These hold and await nothing any more.
     pub fn depart(&mut self, gone: &[Holder]) {
         for holder in gone {

@@ -29,7 +29,7 @@ enum Held {
 }
 
 /// The files whose `Open` keys are within `keys`. That key is the last of each.
-fn files_within(keys: &KeyRange) -> std::ops::Range<Ino> {
+pub fn files_within(keys: &KeyRange) -> std::ops::Range<Ino> {
     let has_last = keys.end > Key::open(keys.end.ino);
     let has_first = keys.start <= Key::open(keys.start.ino);
     Ino(keys.start.ino.0 + u64::from(!has_first))..Ino(keys.end.ino.0 + u64::from(has_last))

@@ -17,6 +17,7 @@ mod away;
 mod bounds;
 mod busy;
 mod chores;
+mod forfeits;
 mod holds;
 mod index;
 mod queue;
@@ -36,6 +37,8 @@ use tracing::trace;
 
 use self::away::Away;
 use self::chores::{Chore, Chores, Event};
+use self::forfeits::Forfeits;
+pub use self::forfeits::Taken;
 pub use self::holds::Holder;
 use self::holds::Holds;
 use self::queue::{Asked, Place, Queue, Request};
@@ -73,6 +76,7 @@ pub struct Table {
     /// Holders that may well be dead.
     silent: BTreeSet<Holder>,
     away: Away,
+    forfeits: Forfeits,
     /// As of the last tick. It is the time for chores.
     now: Instant,
     /// Some node has yet to say what it holds.
@@ -106,6 +110,7 @@ impl Table {
             writers,
             silent,
             away,
+            forfeits: Forfeits::default(),
             now,
             recovering,
             allowance,
@@ -204,6 +209,7 @@ impl Table {
             self.sweep();
             for holder in holders {
                 self.holds.depart(*holder);
+                self.forfeits.forget(*holder);
                 self.chores.push(Chore::Clear(*holder));
             }
             self.work();
@@ -330,10 +336,14 @@ impl Table {
         match obstacle {
             Obstacle::Request(ahead) => self.queue.follow(place, ahead),
             Obstacle::Holds(blockers) => {
-                for Asked { holder, need, keep_shared } in self.queue.ask(place, blockers) {
+                // These may have been asked already, before they began to forfeit.
+                let is_forfeited = |asked: &Asked| self.forfeits.is_taking_from(asked.holder);
+                let mut due = Vec::from_iter(blockers.iter().copied().filter(is_forfeited));
+                due.extend(self.queue.ask(place, blockers).into_iter().filter(|asked| !is_forfeited(asked)));
+                for Asked { holder, need, keep_shared } in due {
                     let need = &self.queue.get(place).expect("it is waiting").needs[need];
                     let recall = Recall { range: need.range.clone(), wish: need.wish.clone(), keep_shared };
-                    self.actions.push(Action::Recall { from: holder, recall });
+                    self.recall(holder, recall);
                 }
             }
         }

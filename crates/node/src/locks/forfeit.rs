@@ -1,0 +1,57 @@
+//! Giving up the locks that the leader took while we had no lease ([`shoal_format::forfeit`]).
+//!
+//! Unlike a recall this waits for no operation and no commit, since the locks are gone already. If we had changed
+//! anything under them, another node has gone by what was there before, and this incarnation must end.
+
+use shoal_format::forfeit::Forfeited;
+use shoal_format::key::range;
+use shoal_format::wire::Reply;
+
+use super::PageUse;
+use crate::rings::Shut;
+use crate::state::State;
+
+#[derive(PartialEq, Eq)]
+pub enum Forfeit {
+    Done,
+    /// The kernel has yet to drop something that was under them.
+    NotYet,
+    /// We are to be fenced. That may cost nothing.
+    Retire,
+}
+
+impl State {
+    pub fn forfeit(&mut self, Forfeited { locks, counter, number, news }: Forfeited) -> Forfeit {
+        self.lease_until = Default::default();
+        let state = &mut *Shut::new(self);
+        state.end_leases(&range::all());
+        // The last commit may have got in, and only its reply been lost.
+        state.answer_commit(counter, Reply::Committed { number, news });
+        let has_stake = state.items.owes_changes()
+            || state.promises.may_have_stores()
+            || !state.declare_file_locks().is_empty();
+        let is_changed = |keys| {
+            state.items.has_changes_in(keys)
+                || state
+                    .promises
+                    .within(keys)
+                    .any(|key| state.promises.pages.has(key.ino, &PageUse::WritingBack))
+        };
+        if !has_stake || locks.iter().any(|(keys, _)| is_changed(keys)) {
+            return Forfeit::Retire;
+        }
+        if !locks.iter().fold(true, |is_done, (keys, _)| is_done & state.revoke(keys)) {
+            return Forfeit::NotYet;
+        }
+        state.link.abandon_lock_requests();
+        for (keys, keep_shared) in locks {
+            state.locks.pins.retain(|_, pins| {
+                pins.retain(|(pinned, _)| !range::overlap(pinned, &keys));
+                !pins.is_empty()
+            });
+            state.unused_inos.retain(|inos| !range::overlap(&keys, &range::inodes(inos.clone())));
+            state.release(&[keys], keep_shared);
+        }
+        Forfeit::Done
+    }
+}
