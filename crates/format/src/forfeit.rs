@@ -1,7 +1,7 @@
 //! A silent node *forfeits* those of its locks that other nodes need, and stays a member.
 //!
 //! None of its commits is taken meanwhile. When it is back it gives those locks up, and carries on unless it had changed
-//! something under them. Only the leader that took them knows which they are, so its successor fences the node.
+//! something under them. Only the leader that took them knows which they are, so its successor closes the node.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,8 @@
 """The trials of `leases.rs`. Each brings a cluster up in D, and must have a network namespace to itself."""
 
+import fcntl
 import json
+import mmap
 import os
 import signal
 import subprocess
@@ -167,6 +169,41 @@ def leader_cut_off_from_second_store():
     writers.lost_nothing()
     assert events("leading") == terms + 1
     heal()
+
+
+def busy_node_cut_off():
+    sh("shoal up --dir D --nodes 2 --servers 2 --stores 2 --set lock_idle_time=1h")
+    os.kill(processes()["node-1"]["pid"], signal.SIGTERM)
+    eventually("the node stops", lambda: not processes()["node-1"]["alive"])
+    sh(f"setpriv --regid {GROUP} --keep-groups shoal restart --dir D node-1")
+    sh("cd D/mnt/1 && mkdir own && echo old > other && head -c 65536 /dev/zero > mapped && sync .")
+    # Programs are started by this one, since each would otherwise close a copy of our files, and wait for their node.
+    shell = subprocess.Popen("sh", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+
+    def apart(command):
+        print(f"{command} && echo done || echo failed", file=shell.stdin)
+        assert shell.stdout.readline() == "done\n", command
+
+    drop()
+    apart("nft add rule ip trial marking meta mark 1 ct mark set 1")
+    with open("D/mnt/1/mapped", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        mapping[:5] = b"early"
+        sh("touch D/mnt/1/own/first")
+        apart("nft add rule ip trial cutting ct mark 1 drop")
+        mapping[:5] = b"store"
+        for number in range(20):
+            with open(f"D/mnt/1/own/{number}", "w") as new:
+                new.write(str(number))
+        apart("echo new > D/mnt/0/other")
+        assert events("node_fenced") == 1
+        apart("nft flush ruleset")
+        assert open("D/mnt/1/other").read() == "new\n"
+        os.fsync(file.fileno())
+        apart("! flock -n D/mnt/0/mapped true")
+    assert open("D/mnt/0/mapped", "rb").read(5) == b"store"
+    assert all(open(f"D/mnt/0/own/{number}").read() == str(number) for number in range(20))
+    assert events("node_restored") == 1
 
 
 sh("ip link set lo up")

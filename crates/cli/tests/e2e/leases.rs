@@ -35,3 +35,8 @@ fn a_store_that_nobody_reaches_costs_no_mount_and_leaders_take_no_turns() {
 fn a_leader_that_is_cut_off_from_its_second_store_is_replaced() {
     trial("leader_cut_off_from_second_store");
 }
+
+#[test]
+fn a_busy_node_that_is_cut_off_keeps_its_mount_its_changes_and_its_file_lock() {
+    trial("busy_node_cut_off");
+}

@@ -16,7 +16,7 @@ pub enum Forfeit {
     Done,
     /// The kernel has yet to drop something that was under them.
     NotYet,
-    /// We are to be fenced. That may cost nothing.
+    /// We are to be closed. That may cost nothing.
     Retire,
 }
 
@@ -40,7 +40,9 @@ impl State {
         if !has_stake || locks.iter().any(|(keys, _)| is_changed(keys)) {
             return Forfeit::Retire;
         }
-        if !locks.iter().fold(true, |is_done, (keys, _)| is_done & state.revoke(keys)) {
+        let is_done = locks.iter().fold(true, |is_done, (keys, _)| is_done & state.revoke(keys));
+        state.promises.pages.is_fenced = !is_done && !state.items.owes_changes();
+        if !is_done {
             return Forfeit::NotYet;
         }
         state.link.abandon_lock_requests();

@@ -1,4 +1,4 @@
-//! Hands on the locks that others need from a silent node, without fencing it ([`shoal_format::forfeit`]).
+//! Hands on the locks that others need from a silent node, which stays a member ([`shoal_format::forfeit`]).
 //!
 //! In this order: its connection is cut; the journal refuses its commits; and only then is a lock taken. It needs no fence
 //! at the disks, since it writes only into its own space, and keeps that.
@@ -15,9 +15,9 @@ use shoal_format::forfeit::Forfeited;
 use shoal_format::lock::Mode;
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Incarnation, KeyRange};
-use tracing::{info, warn};
+use tracing::info;
 
-use super::{Members, Seat};
+use super::{Members, Roster, Seat};
 use crate::events::Accused;
 use crate::locks::broken;
 
@@ -28,12 +28,12 @@ pub enum Forfeit {
     /// The record isn't durable yet.
     Beginning,
     UnderWay(u64),
-    /// It has given up all that was taken, and no more is. If it falls silent before its welcome, it is fenced.
+    /// It has given up all that was taken, and no more is. If it falls silent before its welcome, it is closed.
     Ending(u64),
 }
 
 impl Members {
-    /// Whether a node that has locks on keys which others need is better kept than fenced.
+    /// Whether a node that has locks on keys which others need is better kept than closed.
     pub(super) fn is_worth_keeping(&self, who: Incarnation, seat: &Seat) -> bool {
         let has_stake = match seat.forfeit {
             Forfeit::No => seat.holder.is_some_and(|holder| self.locks.has_stake(holder)),
@@ -58,10 +58,8 @@ impl Members {
     }
 
     /// Refused only if the node has been closed.
-    pub(super) async fn begin_forfeit(
-        &self,
-        Accused { who, name, silence, .. }: Accused,
-    ) -> Result<(), Refusal> {
+    pub(super) async fn begin_forfeit(&self, accused: Accused) -> Result<(), Refusal> {
+        let who = accused.who;
         if !self.published.read().state.features.has(FORFEITS) {
             self.journal.enqueue(Record::FeatureOn { name: FORFEITS.into() }, |_| ()).await?;
         }
@@ -72,14 +70,7 @@ impl Members {
         self.journal.durable(ticket).await;
         self.env.witness(Milestone::Forfeiting { who, counter });
         self.env.mark(Mark::LocksForfeited);
-        let silent_s = silence.as_millis() as f64 / 1e3;
-        warn!(
-            event = "locks_forfeited",
-            node = name,
-            incarnation = who.0,
-            silent_s,
-            "taking the locks that others need from a silent node"
-        );
+        self.events.note_fence(accused);
         self.with_roster(|roster| {
             if let Some(seat) = roster.seats.get_mut(&who) {
                 seat.forfeit = Forfeit::UnderWay(token);
@@ -102,8 +93,12 @@ impl Members {
             }
             Forfeit::No | Forfeit::Beginning => None,
         };
-        let Some((token, taken)) = self.with_roster(|roster| stop_taking(roster.seats.get(&who)?)) else {
-            return Ok(Vec::new());
+        let look =
+            |roster: &mut Roster| (roster.seats.get(&who).and_then(stop_taking), roster.is_forfeiting(who));
+        let (token, taken) = match self.with_roster(look) {
+            (Some(stopped), _) => stopped,
+            (None, true) => return Err(broken("the node is being fenced")),
+            (None, false) => return Ok(Vec::new()),
         };
         // There may be any number of locks, so this is done under no mutex.
         let forfeited = Vec::from_iter(taken.among(locks).take(Forfeited::MAX_LOCKS));
@@ -139,26 +134,23 @@ impl Members {
 
     /// Closes a node that can't carry on without what was taken, or has no need to.
     pub async fn let_retire(&self, who: Incarnation) {
-        let silence = self.with_roster(|roster| {
-            let seat =
-                roster.seats.get_mut(&who).filter(|seat| matches!(seat.forfeit, Forfeit::UnderWay(_)))?;
-            (!std::mem::replace(&mut seat.closing, true)).then(|| self.env.now() - seat.last_heard)
+        let is_first = self.with_roster(|roster| {
+            let seat = roster.seats.get_mut(&who).filter(|seat| matches!(seat.forfeit, Forfeit::UnderWay(_)));
+            seat.is_some_and(|seat| !std::mem::replace(&mut seat.closing, true))
         });
-        if let Some(silence) = silence {
-            self.send_away(self.accuse(who, super::LOCKS_NEEDED, silence)).await;
+        if is_first {
+            self.send_away(who).await;
         }
     }
 
     /// An earlier leader took locks from these, and we can't know which. It had seen their leases out.
     pub(super) async fn close_inherited_forfeits(&self) {
         let inherited = self.published.read().state.forfeiting();
-        for who in inherited.into_keys() {
-            self.send_away(self.accuse(who, super::LOCKS_NEEDED, self.settings.lease)).await;
-        }
+        futures::future::join_all(inherited.into_keys().map(|who| self.send_away(who))).await;
     }
 
-    async fn send_away(&self, accused: Accused) {
-        let record = Record::Away { who: accused.who, left: self.settings.absence_timeout };
-        self.close(accused, record).await
+    async fn send_away(&self, who: Incarnation) {
+        // Refused only if it is closed already.
+        let _ = self.journal.append(Record::Away { who, left: self.settings.absence_timeout }).await;
     }
 }

@@ -4,10 +4,10 @@
 //! nothing. An outage that hits everybody doesn't count against it (`outages`). Nor is it fenced while its kernel
 //! may still answer from its cache (`wardens`).
 //!
-//! Then it forfeits the locks that are needed, and stays (`forfeits`). It is fenced only if that won't do, if it has nothing
-//! to lose, or if it stays away for too long.
+//! At first a fence only stops its commits. It forfeits the locks that are needed, and may come back (`forfeits`).
+//! It is closed for good only if that won't do, if it has nothing to lose, or if it stays away for too long.
 //!
-//! A fence goes in this order: it is closed in the journal, which ends its commits; it is fenced
+//! That goes in this order: it is closed in the journal, which ends its commits; it is fenced
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
@@ -157,8 +157,9 @@ impl Members {
     }
 
     async fn close(&self, accused: Accused, record: Record) {
+        let is_news = !self.published.read().state.forfeiting().contains_key(&accused.who);
         // Refused only if it has just left by itself.
-        if self.journal.append(record).await.is_ok() {
+        if self.journal.append(record).await.is_ok() && is_news {
             self.events.note_fence(accused);
         }
     }

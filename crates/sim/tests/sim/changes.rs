@@ -119,6 +119,7 @@ fn interrupt_adding(blow: Blow) {
         play(sends..sends + 1, small(), async |cluster, [writer, sleeper]| {
             let ino = tagged_file(&sleeper, "file").await;
             sleeper.sync().await.unwrap();
+            sleeper.lock(flock(ino, 1), None).await.unwrap();
             let (victim, store) = (cluster.leader().await, cluster.new_store(DISK));
             let who = incarnation(cluster, &sleeper).await;
             sleeper.process.strike(Blow::Pause(LONG));
@@ -139,6 +140,7 @@ fn interrupt_adding(blow: Blow) {
             by_successor
                 .update(|count| count + cluster.world.count(Mark::DiskAdded) - victim.count(Mark::DiskAdded));
 
+            assert!(writer.lock(flock(ino, 2), Some(60 * SECOND)).await.unwrap());
             writer.call(Op::Stat(ino)).await.unwrap();
             assert!(!lets_in(cluster, store, Access::Node(who)).await);
             write_onto(cluster, &writer, "more", 1).await;

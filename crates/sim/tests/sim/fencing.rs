@@ -30,6 +30,7 @@ fn a_fenced_node_that_wakes_cannot_write() {
         let ino = half_synced(&sleeper).await;
         sleeper.process.strike(Blow::Pause(LONG));
         assert_eq!(read(&other, ino).await, Ok(Answer::Bytes(version(1))));
+        cluster.world.sleep(cluster.shape.settings.absence_timeout).await;
         // Its space is now somebody else's, and only the disk can tell it so.
         fill(&other, "filler", &version(3)).await;
         sever(cluster, sleeper.process.machine, cluster.servers());

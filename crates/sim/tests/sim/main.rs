@@ -17,6 +17,7 @@ mod fencing;
 mod filling;
 mod followers;
 mod foresight;
+mod forfeits;
 mod fragments;
 mod freeing;
 mod helpers;
@@ -54,7 +55,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::state::State;
 use shoal_format::status::Status;
 use shoal_format::{Ino, Settings, Tag};
-use shoal_node::{Error, FileType};
+use shoal_node::{Error, Family, FileLock, FileType, LockOwner};
 use shoal_sim::model::Blob;
 use shoal_sim::{Batch, Blow, Client, Cluster, Machine, Outcome, Physics, Shape};
 use shoal_store::{Medium, Memory};
@@ -129,6 +130,16 @@ fn hashed(number: u64) -> String {
 
 fn tag(text: &str) -> Tag {
     Tag::parse(text.as_bytes()).unwrap()
+}
+
+/// A silent node that holds one is closed for whoever wants it.
+fn flock(ino: Ino, id: u64) -> FileLock {
+    FileLock {
+        owner: LockOwner { ino, family: Family::Flock, id },
+        bytes: 0..u64::MAX,
+        exclusive: true,
+        pid: 1,
+    }
 }
 
 /// A file in the root that holds its own name, and has the tag `a=x`.

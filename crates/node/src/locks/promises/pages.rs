@@ -81,7 +81,7 @@ pub struct Pages {
     uses: BTreeMap<Ino, Vec<PageUse>>,
     /// The heartbeats for which a node that is fenced or leaving has waited for pages to go.
     beats_stuck: u32,
-    is_fenced: bool,
+    pub is_fenced: bool,
     /// The node is about to leave, and gives no more pages that could be stored to.
     pub are_closed: bool,
     /// Why write-backs failed, until a sync of that very file has said so. Otherwise the node does, as it leaves.
