@@ -65,6 +65,9 @@ pub enum Fault {
     /// Something befalls a standby that grants locks, or a node, often just as the locks move. Only some seeds draw it.
     #[strum(disabled)]
     AmbushLocks,
+    /// A node is paused or cut off for over a lease, and as a rule no other fault comes meanwhile. Only some seeds draw it.
+    #[strum(disabled)]
+    Absence,
 }
 
 impl Fault {
@@ -137,6 +140,16 @@ impl Fault {
                 let struck =
                     cluster.processes().into_iter().filter(|p| stores(p) || servers(p) && !spares_servers);
                 struck.for_each(|process| process.strike(Blow::PowerLoss));
+            }
+            Fault::Absence => {
+                let time = cluster.shape.settings.lease.mul_f64(random.random_range(1.1..2.5));
+                let (outwards, inwards): (bool, bool) = (random.random(), random.random());
+                (!outwards && !inwards).then(|| node.strike_later(None, sends, Blow::Pause(time)));
+                for other in among(one_of(random, &[servers, roles[3]])) {
+                    outwards.then(|| world.cut(node.machine, other.machine, time));
+                    inwards.then(|| world.cut(other.machine, node.machine, time));
+                }
+                world.sleep(time.mul_f64(one_of(random, &[0.0, 1.0, 1.2, 1.2]))).await;
             }
             Fault::Jam => world.jam(victim.machine, time),
             Fault::Reset => world.reset(victim.machine),

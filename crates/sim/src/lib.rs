@@ -26,8 +26,8 @@ pub use batch::Batch;
 pub use client::{Client, Searching};
 pub use cluster::{Cluster, Shape};
 pub use plan::{
-    CROWDED_SEEDS, HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, RING_SEEDS, SNAPSHOT_SEEDS,
-    SPREAD_SEEDS, WALK_SEEDS,
+    ABSENCE_SEEDS, CROWDED_SEEDS, HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, RING_SEEDS,
+    SNAPSHOT_SEEDS, SPREAD_SEEDS, WALK_SEEDS,
 };
 pub use program::Program;
 pub use run::{run, run_with, run_witnessed};

@@ -47,6 +47,9 @@ pub const SNAPSHOT_SEEDS: Range<u64> = 1 << 32..RING_SEEDS.start;
 /// In these seeds a search's first hits are found in a task of their own.
 pub const CROWDED_SEEDS: Range<u64> = 1 << 31..SNAPSHOT_SEEDS.start;
 
+/// In these seeds nodes keep many locks that they don't use, and are away for a while, one after another.
+pub const ABSENCE_SEEDS: Range<u64> = 900_000_000..1_000_000_000;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -138,7 +141,12 @@ impl Plan {
                 (Deed::RenameDir, 1 + all / 8),
             ]);
         }
-        Self {
+        if ABSENCE_SEEDS.contains(&seed) {
+            let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
+            faults.push((Fault::Absence, 1 + all * one_of(random, &[2, 100])));
+            deeds.extend([(Deed::Follow, one_of(random, &[0, 8])), (Deed::Mkdir, 4)]);
+        }
+        let plan = Self {
             nodes: one_of(random, &[1, 2, 2, 3, 3, 4, 6]),
             workers: random.random_range(1..=3),
             time: lease * one_of(random, &[4, 10, 20]),
@@ -153,7 +161,19 @@ impl Plan {
             deeds,
             fills,
             faults,
+        };
+        if ABSENCE_SEEDS.contains(&seed) {
+            let (nodes, has_rings) = (plan.nodes.clamp(2, 4), seed.is_multiple_of(4));
+            return Self {
+                nodes,
+                has_rings,
+                time: lease * 20,
+                calls: plan.calls.min(600),
+                locality: 0.9,
+                ..plan
+            };
         }
+        plan
     }
 }
 
@@ -185,6 +205,10 @@ fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
     }
     if SPREAD_SEEDS.contains(&seed) {
         (settings.leader_locks_per_s, settings.lock_stripe) = (0, one_of(random, &[256, 256, KIB]));
+    }
+    if ABSENCE_SEEDS.contains(&seed) {
+        (settings.max_locks, settings.lock_idle_time) = (2048, Duration::from_secs(3600));
+        settings.absence_timeout = 8 * settings.lease;
     }
     if QUERY_SEEDS.contains(&seed) {
         settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);

@@ -222,6 +222,8 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
     {
         let mut shape = small();
         shape.settings.commit_interval = SECOND;
+        // Or it would let the locks that were taken go by itself, and carry on as the same incarnation.
+        shape.settings.lock_idle_time = LONG;
         play(0..5, shape, async |cluster, [sleeper, other]| {
             let unlink = |name: &str| Op::Unlink((Ino::ROOT, name.into()));
             let Ok(Answer::Facts(unnamed)) = sleeper.call(Op::CreateUnnamed { dir: Ino::ROOT }).await else {

@@ -2,6 +2,7 @@
 
 use shoal_env::Mark;
 use shoal_node::Rename;
+use shoal_sim::ABSENCE_SEEDS;
 use shoal_sim::model::{Answer, Op};
 
 use super::*;
@@ -40,6 +41,12 @@ async fn files(node: &Client) -> [Ino; 3] {
 fn assert_restored(cluster: &Cluster, times: u64) {
     let marks = [Mark::LocksForfeited, Mark::NodeRestored, Mark::Rejoined];
     assert_eq!(marks.map(|mark| cluster.world.count(mark)), [times, times, 0]);
+}
+
+#[test]
+fn seeds_in_which_nodes_come_back_keep_every_promise() {
+    let batch = pass(ABSENCE_SEEDS.start..ABSENCE_SEEDS.start + 40, shoal_sim::run);
+    assert!([Mark::NodeRestored, Mark::ChangesLost].iter().all(|mark| batch.seeds_with.get(*mark) > 3));
 }
 
 #[test]
