@@ -30,6 +30,7 @@ pub enum Mark {
     LeadRetried,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,
+    LeaderFoundGone,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
     OutageExcused,
     /// A leader has outlasted the longer leases of its predecessors.

@@ -281,18 +281,21 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
 async fn give_up(core: &Core, term: Term) -> Result<()> {
     let Core { env, volume, .. } = core;
     let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
+    // Our question should be waiting at the disk by the time that a standby has taken over.
+    let overdue = interval * 5 / 4;
     // Counted in looks, so that a pause of our own isn't held against the leader.
     let (mut silence, mut since) = (Duration::ZERO, env.now());
     loop {
         let began = env.now();
-        if silence < 2 * interval {
-            env.sleep(interval).await;
+        if silence < overdue {
+            env.sleep(overdue - silence).await;
         } else if silence > lease / 2 || is_replaced(env, volume, term, interval / 4).await? {
             return Ok(());
         }
-        silence += interval.min(env.now() - began);
-        if core.with(|state| state.link.last_heard) >= since {
-            (silence, since) = (Duration::ZERO, env.now());
+        silence += overdue.min(env.now() - began);
+        let last_heard = core.with(|state| state.link.last_heard);
+        if last_heard > since {
+            (silence, since) = (overdue.min(env.now() - last_heard), last_heard);
         }
     }
 }

@@ -140,18 +140,31 @@ impl Server {
             () = &mut stop => return Ok(()),
             opened = open => opened?,
         };
-        let (mut patience, mut stepped_aside) = (std::time::Duration::ZERO, None);
-        let (mut has_seen_led, read_errors) = (false, || self.env.marks().get(Mark::ReadError));
+        let prober = election::Prober::new(&self.env, &self.settings);
+        let mut candidate = election::Candidate { prober, stepped_aside: None, has_seen_led: false };
+        let (mut patience, read_errors) =
+            (std::time::Duration::ZERO, || self.env.marks().get(Mark::ReadError));
         loop {
             let earlier_read_errors = read_errors();
             let elected = async {
                 self.env.sleep(patience).await;
                 let followed = search::Followed::default();
+                let replaced = tokio::sync::Notify::new();
+                // Connections to a leader whose machine has gone would take a lease to fail.
+                let serving = async {
+                    loop {
+                        tokio::select! {
+                            biased;
+                            () = replaced.notified() => {}
+                            never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
+                            never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
+                        }
+                    }
+                };
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside, &mut has_seen_led) => won?,
-                    never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
-                    never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
+                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.has_copy(), &replaced) => won?,
+                    never = serving => never,
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 let won = (term, &*address);
@@ -188,13 +201,13 @@ impl Server {
             };
             let ending = match leader {
                 Ok(leader) => {
-                    has_seen_led = true;
+                    candidate.has_seen_led = true;
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
                     leader
                         .lead(
                             &mut *listener,
                             self.witness.clone(),
-                            stepped_aside.map(|(term, _)| term),
+                            candidate.stepped_aside.map(|(term, _)| term),
                             &mut stop,
                         )
                         .await
@@ -207,7 +220,7 @@ impl Server {
                 Ok(Ending::Stopped) => return Ok(()),
                 // Long enough for any other server to get there first.
                 Ok(Ending::SteppedAside) => {
-                    stepped_aside = term.map(|term| (term, self.env.now()));
+                    candidate.stepped_aside = term.map(|term| (term, self.env.now()));
                     self.settings.leader_timeout
                 }
                 Err(Error::Fenced) => {
@@ -230,7 +243,7 @@ impl Server {
                         "a disk is failing reads, which may pass; look at its cables and its store's kernel log. \
                          Only if those sectors are gone for good: {error}"
                     );
-                    if !has_seen_led {
+                    if !candidate.has_seen_led {
                         return Err(Error::Volume(why));
                     }
                     warn!(event = "lead_retried", "can't lead, and will try again: {why}");

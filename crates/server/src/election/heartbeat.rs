@@ -22,6 +22,7 @@ struct Beats {
     started: u64,
     finished: u64,
     hurry: bool,
+    is_awaited: bool,
     is_halted: bool,
     /// When the other disks were asked for a beat that they haven't all answered.
     others_asked: Option<Instant>,
@@ -54,7 +55,7 @@ impl Heartbeat {
         while !self.beats.lock().is_halted {
             let beat = {
                 let mut beats = self.beats.lock();
-                beats.hurry = false;
+                (beats.hurry, beats.is_awaited) = (false, false);
                 beats.started += 1;
                 beats.started
             };
@@ -64,8 +65,12 @@ impl Heartbeat {
             // A standby gets the lead only if no beat comes between its look and its bid, so leave it room.
             let lacks_a_disk =
                 self.beats.lock().others_asked.is_some_and(|asked| env.now() - asked > 4 * interval);
-            let _ =
-                env.timeout(interval, self.hurried.when(|| !lacks_a_disk && self.beats.lock().hurry)).await;
+            let soonest = env.now() + interval / 4;
+            let wanted = async {
+                self.hurried.when(|| !lacks_a_disk && self.beats.lock().is_awaited).await;
+                env.timeout(soonest - env.now(), self.hurried.when(|| self.beats.lock().hurry)).await
+            };
+            let _ = env.timeout(interval, wanted).await;
         }
         std::future::pending().await
     }
@@ -74,7 +79,7 @@ impl Heartbeat {
     pub async fn confirm(&self) -> u64 {
         let (started, finished) = {
             let mut beats = self.beats.lock();
-            beats.hurry = true;
+            (beats.hurry, beats.is_awaited) = (true, true);
             (beats.started, beats.finished)
         };
         self.hurried.raise();
@@ -82,9 +87,15 @@ impl Heartbeat {
         started + 1 - finished
     }
 
-    /// The same, for a caller that can wait for the next regular beat.
+    /// The same, for a caller that can wait a quarter of the time between regular beats.
     pub async fn confirm_at_leisure(&self) {
-        let started = self.beats.lock().started;
+        let (started, is_first) = {
+            let mut beats = self.beats.lock();
+            (beats.started, !std::mem::replace(&mut beats.is_awaited, true))
+        };
+        if is_first {
+            self.hurried.raise();
+        }
         self.after(started).await;
     }
 

@@ -3,9 +3,10 @@
 //!
 //! The leader beats on every disk. A standby takes over when one of those beats stands still *while the standby
 //! itself reaches every disk*. So a leader that is cut off from any disk is replaced, and a disk that is down for
-//! everybody replaces nobody.
+//! everybody replaces nobody. One whose process or machine has gone is replaced sooner (`prober`).
 
 mod heartbeat;
+mod prober;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,10 @@ use shoal_disk::{Access, Disk, Error, Lead, Result, Volume, read_signpost};
 use shoal_env::{Env, Instant, Mark};
 use shoal_format::superblock::Signpost;
 use shoal_format::{Settings, Term};
+use tokio::sync::Notify;
 
 pub use self::heartbeat::Heartbeat;
+pub use self::prober::Prober;
 
 /// How many times as long a beat may stand still on a disk other than the first. The leader is then known to be
 /// alive, and if the store has only been away, the leader may take longer to dial it again than we did.
@@ -28,30 +31,43 @@ const LOOKS_PER_SEARCH: u32 = 8;
 /// And after a look that takes this long, since it may be waiting for a disk whose adding a crash has undone.
 const LONGEST_LOOK: Duration = Duration::from_secs(30);
 
+/// What a server keeps from one time as a standby to the next.
+pub struct Candidate {
+    pub prober: Prober,
+    /// The term in which it last stepped aside, and when. If a successor soon does the same, the servers that haven't
+    /// had a turn go first.
+    pub stepped_aside: Option<(Term, Instant)>,
+    /// A leader has been seen to beat.
+    pub has_seen_led: bool,
+}
+
 /// Waits until the lead is vacant or abandoned, and takes it on every founder.
 ///
-/// `stepped_aside` is the term in which this server last did that, and when. If a successor soon does the same,
-/// the servers that haven't had a turn go first. `has_seen_led` is set once a leader has been seen to beat.
+/// `has_copy` says whether we are following the leader's state. `replaced` is told when another server takes the lead.
 pub async fn win(
     env: &Env,
     settings: &Settings,
     volume: &Volume,
     address: &str,
-    stepped_aside: Option<(Term, Instant)>,
-    has_seen_led: &mut bool,
+    Candidate { prober, stepped_aside, has_seen_led }: &mut Candidate,
+    has_copy: impl Fn() -> bool,
+    replaced: &Notify,
 ) -> Result<Term> {
     let interval = settings.heartbeat / 2;
     let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
     let mut lookout = Lookout::default();
     loop {
-        let had_looked = !lookout.beats.is_empty();
+        let known_term = lookout.beats.first().map(|first| first.lead.term);
         let Ok(looked) = env.timeout(LONGEST_LOOK, lookout.look(volume)).await else {
             lookout.looks_until_search = 0;
             continue;
         };
         looked?;
         let first = &lookout.beats[0];
-        *has_seen_led |= had_looked && first.still_for == 0;
+        *has_seen_led |= known_term.is_some() && first.still_for == 0;
+        if known_term.is_some_and(|term| term != first.lead.term) {
+            replaced.notify_one();
+        }
         // Only we can be listening at our address, so a lead in our name is one of our past lives.
         let vacant = first.lead.address.as_ref().is_none_or(|leader| leader == address);
         let yields = stepped_aside.is_some_and(|(ours, when)| {
@@ -64,7 +80,12 @@ pub async fn win(
             env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
             return take_other_disks(volume, term, address).await;
         }
-        env.sleep(interval).await;
+        if let Some(gone) = prober.watch(&**volume.arbiter(), first.lead.clone(), has_copy()).await?
+            && volume.arbiter().take_lead(gone.term.next(), address, Some(&gone)).await?
+        {
+            env.mark(Mark::LeaderFoundGone);
+            return take_other_disks(volume, gone.term.next(), address).await;
+        }
     }
 }
 

@@ -87,6 +87,10 @@ pub struct Followed(Arc<Mutex<Option<Copy>>>);
 type Copy = (Reader, Range<JournalPos>, Term);
 
 impl Followed {
+    pub fn has_copy(&self) -> bool {
+        self.0.try_lock().is_none_or(|copy| copy.is_some())
+    }
+
     pub fn take(&self) -> Option<HeadStart> {
         let mut latest = self.0.lock();
         let (copy, last_batch, term) = latest.take()?;

@@ -1,0 +1,140 @@
+//! Tells a leader that has gone from one that is only slow, long before `leader_timeout` is over.
+//!
+//! When a beat is late, a standby dials the leader's port. The kernel there accepts however starved or stuck the process is,
+//! so an overloaded leader gets its whole timeout. A refusal means that the process has gone, and silence that its machine
+//! has, or stands still. A wrong guess costs only a failover, since the disk decides who leads.
+
+use std::io::ErrorKind;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_disk::{Disk, Lead, Result};
+use shoal_env::{Env, Instant, Lane};
+use shoal_format::Settings;
+
+/// A machine that has stood still once is expected to do so again for this long.
+const MEMORY: Duration = Duration::from_secs(3600);
+/// While a beat is late, we look so often in a `leader_timeout`. The counts below are of such looks, and not of time, so
+/// that a pause of ours or of the disk isn't held against the leader.
+const LOOKS: u32 = 32;
+/// The least for which a machine may be silent.
+const SILENT_LOOKS: u32 = 7;
+/// A standby with no copy of a busy leader's state lets one that has a copy go first.
+const YIELDING_LOOKS: u32 = 3;
+
+pub struct Prober {
+    env: Env,
+    timeout: Duration,
+    /// Between two beats, at most.
+    interval: Duration,
+    /// As last seen, and for how long we have slept since it changed.
+    lead: Lead,
+    still: Duration,
+    /// It was beating far more often than it must.
+    is_busy: bool,
+    probe: Option<Probe>,
+    /// This leader accepted the probe before that one. A firewall between servers looks like a death.
+    was_reached: bool,
+    /// The longest that a leader's machine has taken to accept, and when.
+    longest_stall: Arc<Mutex<(Duration, Instant)>>,
+}
+
+/// Any number of dials, since a packet may be lost. The first answer counts.
+struct Probe {
+    began: Instant,
+    looks: u32,
+    is_accepted: Arc<OnceLock<bool>>,
+}
+
+impl Prober {
+    pub fn new(env: &Env, settings: &Settings) -> Self {
+        let (timeout, interval) = (settings.leader_timeout, settings.heartbeat / 2);
+        let (lead, still, is_busy, probe, was_reached, longest_stall) = Default::default();
+        Self { env: env.clone(), timeout, interval, lead, still, is_busy, probe, was_reached, longest_stall }
+    }
+
+    /// Passes the time between two looks at all disks. Gives the lead as last seen if that leader seems to have gone.
+    pub async fn watch(&mut self, first: &dyn Disk, mut lead: Lead, has_copy: bool) -> Result<Option<Lead>> {
+        let mut left = self.interval;
+        loop {
+            let pause = if lead != self.lead {
+                self.note_beat(lead);
+                self.interval / if self.is_busy { 2 } else { 1 }
+            } else if self.has_gone(has_copy) {
+                self.was_reached = false;
+                return Ok(Some(lead));
+            } else {
+                self.timeout / LOOKS
+            };
+            let pause = pause.max(Duration::from_millis(1)).min(left);
+            self.env.sleep(pause).await;
+            (self.still, left) = (self.still + pause, left - pause);
+            if left.is_zero() {
+                return Ok(None);
+            }
+            let asked = self.env.now();
+            lead = first.lead().await?;
+            left = left.saturating_sub(self.env.now() - asked);
+        }
+    }
+
+    fn note_beat(&mut self, lead: Lead) {
+        let (before, still) = (std::mem::replace(&mut self.lead, lead), std::mem::take(&mut self.still));
+        let beats = self.lead.beat.saturating_sub(before.beat).min(LOOKS.into()) as u32;
+        self.is_busy = self.interval * beats > still * 3 / 2;
+        if self.lead.term != before.term {
+            (self.probe, self.was_reached) = (None, false);
+        }
+        if let Some(probe) = &self.probe {
+            self.was_reached = probe.is_accepted.get() == Some(&true);
+        }
+        self.probe.take_if(|probe| self.was_reached || self.env.now() - probe.began > self.timeout);
+        if !self.was_reached && self.probe.is_none() {
+            self.dial();
+        }
+    }
+
+    /// For a look that has found no new beat.
+    fn has_gone(&mut self, has_copy: bool) -> bool {
+        self.was_reached |= self.probe.take_if(|probe| probe.is_accepted.get() == Some(&true)).is_some();
+        let (looks, is_refused) = self.probe.as_mut().map_or((0, false), |probe| {
+            probe.looks += 1;
+            (probe.looks, probe.is_accepted.get() == Some(&false))
+        });
+        if !self.was_reached {
+            return false;
+        } else if !is_refused {
+            self.dial();
+        }
+        let look = self.timeout / LOOKS;
+        let yielding = if self.is_busy && !has_copy { look * YIELDING_LOOKS } else { Duration::ZERO };
+        let patience = (look * SILENT_LOOKS).max(2 * self.longest_stall.lock().0);
+        self.still > self.interval + yielding
+            && (is_refused || look.min(self.interval) * looks >= patience + yielding)
+    }
+
+    /// It goes on if we take the lead meanwhile, so that we learn from a wrong guess.
+    fn dial(&mut self) {
+        let Some(address) = self.lead.address.clone() else { return };
+        let (env, timeout, longest_stall) = (self.env.clone(), self.timeout, self.longest_stall.clone());
+        let probe = self.probe.get_or_insert_with(|| Probe {
+            began: env.now(),
+            looks: 0,
+            is_accepted: Arc::default(),
+        });
+        let (began, is_accepted) = (probe.began, probe.is_accepted.clone());
+        self.env.detach(Lane::Prompt, async move {
+            match env.timeout(began + timeout - env.now(), env.connect(&address)).await {
+                Ok(Ok(_)) if is_accepted.set(true).is_ok() => {
+                    let (longest, now) = (&mut *longest_stall.lock(), env.now());
+                    if now - began < timeout && (now - began > longest.0 || now - longest.1 > MEMORY) {
+                        *longest = (now - began, now);
+                    }
+                }
+                Ok(Err(why)) if why.kind() == ErrorKind::ConnectionRefused => _ = is_accepted.set(false),
+                _ => {}
+            }
+        });
+    }
+}
