@@ -24,4 +24,6 @@ pub enum FromWarden {
     Cleared(u64),
     /// The end of this connection will mean that the kernel has nothing left, and not that the warden was killed.
     Leaving,
+    /// Every thread of the node has ended, and the kernel has nothing left. So nothing goes by its lease any more.
+    NodeDied,
 }

@@ -30,6 +30,10 @@ impl LastRequests {
         Self(node)
     }
 
+    pub fn node_ends_within(&self, time: Duration) -> bool {
+        is_readable(self.0.as_fd(), time)
+    }
+
     /// Returns once the warden's exit will end the connection, or the node is there to answer. `death` is readable if it isn't.
     pub fn fail(&self, connection: &File, death: BorrowedFd) {
         let mut request = room();

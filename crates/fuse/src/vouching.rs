@@ -155,8 +155,16 @@ impl Voucher {
 
     /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for as long as the port is open.
     pub fn take_leave(&self) {
+        self.say(FromWarden::Leaving);
+    }
+
+    pub fn report_death(&self) {
+        self.say(FromWarden::NodeDied);
+    }
+
+    fn say(&self, message: FromWarden) {
         for outbox in self.desk.outboxes.lock().values() {
-            outbox.queue(&FromWarden::Leaving);
+            outbox.queue(&message);
             outbox.write_here();
         }
     }

@@ -11,6 +11,7 @@
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection, or fails its `last_requests`. If it is killed too, its `sentinel` starts another for that.
+//!   It also reports the death, so that nobody waits for the lease to end.
 //!
 //! It never asks whether the node runs. One that does keeps its mount by keeping the sweep from waiting:
 //! it says which pages it has been asked for and won't fill, and answers write-backs at once (`held`).
@@ -72,6 +73,8 @@ const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
+/// For a killed node's threads to end. If they take longer, the leader waits out its lease.
+const DYING: Duration = Duration::from_millis(500);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
 
@@ -143,6 +146,8 @@ enum Order {
     /// The kernel is waiting for these bytes, and won't get them under this lease.
     Unfilled(Inode, Range<u64>),
     Call(Introduction),
+    /// The node is about to close its end, and will then wait for us.
+    Dismiss,
 }
 
 /// The node's end. The signal is raised once the warden has died.
@@ -421,7 +426,10 @@ impl Warden {
         // Waiting closes its input.
         let post = self.0.lock().take();
         post.as_ref().inspect(|post| outside::note_warden(post.process.id(), false));
-        let _ = post.map(|mut post| post.process.wait());
+        let _ = post.map(|mut post| {
+            post.send(Order::Dismiss);
+            post.process.wait()
+        });
     }
 }
 
@@ -534,6 +542,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
     let mut starved = None::<Vec<u32>>;
     let (mut is_swept, mut had_unseen, mut endless) = (false, false, Endless::default());
+    let mut is_dismissed = false;
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
         let (now, question) = (since_boot(RealHost::now()), voucher.question());
@@ -590,6 +599,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                 voucher.note_lease(renewed.began());
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
+            Some(Order::Dismiss) => is_dismissed = true,
             Some(Order::Call(introduction)) => voucher.call(introduction),
             None => {
                 is_swept = sweep_for_good(&connections, &watched);
@@ -607,14 +617,18 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let is_dead = last_requests::is_readable(death.as_fd(), Duration::ZERO);
     make_endless_for_good((&connection, hidden_abort), &open_files, &mut endless, is_dead);
     voucher.take_leave();
+    // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
+    let aborted = io::stdout().write_all(b"1\n");
     if is_swept {
+        // Its rings take calls until their keeper has ended.
+        if !is_dismissed && last_requests.node_ends_within(DYING) {
+            voucher.report_death();
+        }
         voucher.hang_up();
     } else {
         // The drops that the abort frees are still waited for.
         std::mem::forget(voucher);
     }
-    // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
-    let aborted = io::stdout().write_all(b"1\n");
     last_requests.fail(&connection, death.as_fd());
     aborted
 }

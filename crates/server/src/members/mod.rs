@@ -76,6 +76,7 @@ pub struct Members {
     countdowns: Countdowns,
     /// A member has been closed.
     closed: Signal,
+    death: tokio::sync::Notify,
 }
 
 /// What [`Members`] is given to work with.
@@ -111,6 +112,7 @@ impl Members {
             lock_servers,
             countdowns,
             closed,
+            death: Default::default(),
         };
         members.announce_closed();
         members
@@ -194,7 +196,12 @@ pub async fn watch(
     members.close_inherited_forfeits().await;
     loop {
         let before = env.now();
-        env.sleep(settings.heartbeat).await;
+        // One that has just died may be waiting for its last sizes to be told.
+        let is_new = |seat: &Seat| {
+            !seat.closing && seat.died.is_some_and(|died| before - died < 2 * settings.heartbeat)
+        };
+        let hurries = members.with_roster(|roster| roster.seats.values().any(is_new));
+        let _ = env.timeout(settings.heartbeat / if hurries { 8 } else { 1 }, members.death.notified()).await;
         each_round();
         try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
@@ -261,13 +268,13 @@ fn judge(
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
     }
     let silence = |seat: &Seat| outages.silence(seat.last_heard, now);
-    let is_expired = |seat: &Seat| silence(seat) > with_slack(settings.lease);
+    let is_expired = |seat: &Seat| seat.died.is_some() || silence(seat) > with_slack(settings.lease);
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
-    // An evicted node's silence is our own doing, and no sign that we are cut off.
-    let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who));
+    // The silence of a node that is evicted or dead is no sign that we are cut off.
+    let open = || unclosed().filter(|(who, seat)| !members.has_evicted(**who) && seat.died.is_none());
     let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
         seat.has_spoken() && now - seat.last_heard <= patience / 2
             // Its machine answers, so it isn't we who are cut off.
@@ -275,10 +282,7 @@ fn judge(
     };
     let heard = open().filter(is_heard).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
-    if !is_anyone_missed {
-        return Verdict::Close(Vec::new(), in_touch);
-    }
-    if most_are_silent && may_step_aside {
+    if is_anyone_missed && most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }
 
@@ -293,7 +297,7 @@ fn judge(
         let is_needed = is_fence_needed || is_among(&awaited.holders);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
-        let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
+        let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
         } else if is_untold && silence(seat) <= settings.absence_timeout {
             // Or the next holder could show an end that a later call elsewhere would miss.
@@ -307,6 +311,8 @@ fn judge(
             continue;
         } else if members.has_evicted(*who) {
             "an operator has evicted it"
+        } else if seat.died.is_some() {
+            "its process has ended"
         } else if members.wardens.lingers(*who, seat) {
             continue;
         } else if is_needed && is_to_blame && seat.undeclared {
@@ -331,7 +337,7 @@ fn judge(
         };
         seat.closing = true;
         let (who, left) = (*who, settings.absence_timeout.saturating_sub(silence(seat)));
-        let may_have_files = seat.holder.is_some() || seat.undeclared;
+        let may_have_files = (seat.holder.is_some() || seat.undeclared) && seat.died.is_none();
         let record = if may_have_files && !left.is_zero() && !members.has_evicted(who) {
             Record::Away { who, left }
         } else {

@@ -39,6 +39,8 @@ pub struct Seat {
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
     pub closing: bool,
+    /// When its warden reported that.
+    pub died: Option<Instant>,
     pub(super) forfeit: Forfeit,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
@@ -57,6 +59,7 @@ impl Seat {
             last_heard: now,
             undeclared: false,
             closing: false,
+            died: None,
             forfeit: Forfeit::No,
             has_unsafe_sendfile: false,
             moves_when_due: None,

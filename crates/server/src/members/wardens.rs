@@ -152,6 +152,12 @@ impl Members {
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
                     FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
+                    FromWarden::NodeDied => {
+                        self.with_roster(|roster| {
+                            _ = roster.seats.entry(who).and_modify(|seat| seat.died = Some(self.env.now()))
+                        });
+                        self.death.notify_one();
+                    }
                 }
             }
         };
