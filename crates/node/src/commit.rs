@@ -206,10 +206,11 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
-    let mut writes = Writes::new(volume);
+    let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
     meanwhile_send(core, &life, writes.flush()).await?;
+    core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
     let commit = Commit {
         counter,

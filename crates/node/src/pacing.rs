@@ -1,5 +1,7 @@
 //! Holds writers back: when the open set is full, and when the server's backlog is long.
 //!
+//! Whoever needs one of our locks waits for our commit. So the open set is full sooner if the disks are slow to take it.
+//!
 //! Under pressure each changed byte earns a delay, which grows without bound towards the hard limit.
 //! Every node pays the same for a byte, and commits themselves are never delayed. The debt is bounded, and ends with the pressure.
 
@@ -10,6 +12,7 @@ use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
 
+use crate::changes::Changes;
 use crate::space::Shortfall;
 use crate::state::State;
 use crate::txn::{Miss, Step};
@@ -31,9 +34,41 @@ pub const COMMIT_COST: u64 = 8 << 10;
 /// Likewise for each separate piece of space that it frees.
 pub const FREED_COST: u64 = 64;
 
+/// A commit is due once it would take this long to flush. Writers wait at twice that, and a recall for two such commits.
+const FLUSH_TIME: Duration = Duration::from_millis(300);
+/// The bytes that are taken to fit in that time when nothing is known, and at least.
+const FIRST_WINDOW: u64 = 512 << 10;
+const LEAST_WINDOW: u64 = 128 << 10;
+/// A short burst says little of a link, so the window grows to so many times a commit's size at most.
+const GROWTH: u64 = 8;
+/// What was measured is forgotten after this, if it was better than the first guess.
+const MEMORY: Duration = Duration::from_secs(10);
+/// Items cost about so many times what they take on the disk.
+const COST_PER_BYTE: u64 = 8;
+
 #[derive(Default)]
 pub struct Pacer {
     paid_at: Instant,
+    /// The bytes that can be flushed in [`FLUSH_TIME`], and when that was measured.
+    window: Option<(u64, Instant)>,
+}
+
+impl Pacer {
+    fn window(&self, now: Instant) -> u64 {
+        let holds = |(bytes, measured): &(u64, Instant)| *bytes < FIRST_WINDOW || now - *measured < MEMORY;
+        self.window.filter(holds).map_or(FIRST_WINDOW, |(bytes, _)| bytes)
+    }
+
+    /// These were written and flushed between the two times.
+    pub fn note_flush(&mut self, changes: &Changes, began: Instant, now: Instant) {
+        let (bytes, window) = (changes.data_bytes() + changes.cost / COST_PER_BYTE, self.window(now));
+        let fitting = (bytes as f64 * FLUSH_TIME.div_duration_f64(now - began)) as u64;
+        let measured = fitting.min(GROWTH * bytes).max(LEAST_WINDOW);
+        // A small commit's time is all latency, which no window shortens.
+        if measured >= window || fitting < bytes && bytes >= window.min(FIRST_WINDOW) {
+            self.window = Some((measured, now));
+        }
+    }
 }
 
 impl State {
@@ -75,8 +110,10 @@ impl State {
         // Extents go in the commit's message, which must fit the journal.
         let most_extents = self.life.as_ref().map_or(u64::MAX, |life| life.max_commit / 128 * times);
         let crumbs = self.crumbs_needed();
+        let window = self.pacer.window(open.since);
         open.cost.max(crumbs * SECTOR) >= self.settings.commit_item_bytes * times
-            || open.data_bytes() >= self.settings.commit_data_bytes * times
+            || open.cost >= COST_PER_BYTE * window * times
+            || open.data_bytes() >= self.settings.commit_data_bytes.min(window) * times
             || (open.data.len() + open.freed.len()) as u64 + crumbs >= most_extents
     }
 
