@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use shoal_env::{Instant, Mark};
+use shoal_env::{Instant, Lane, Mark};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
@@ -51,6 +51,10 @@ pub struct Pacer {
     paid_at: Instant,
     /// The bytes that can be flushed in [`FLUSH_TIME`], and when that was measured.
     window: Option<(u64, Instant)>,
+    /// The last commit that had much file data took long.
+    is_slow: bool,
+    /// See [`State::give_way`].
+    gives_way: bool,
 }
 
 impl Pacer {
@@ -64,6 +68,9 @@ impl Pacer {
         let (bytes, window) = (changes.data_bytes() + changes.cost / COST_PER_BYTE, self.window(now));
         let fitting = (bytes as f64 * FLUSH_TIME.div_duration_f64(now - began)) as u64;
         let measured = fitting.min(GROWTH * bytes).max(LEAST_WINDOW);
+        if changes.data_bytes() >= LEAST_WINDOW {
+            self.is_slow = now - began > FLUSH_TIME / 2;
+        }
         // A small commit's time is all latency, which no window shortens.
         if measured >= window || fitting < bytes && bytes >= window.min(FIRST_WINDOW) {
             self.window = Some((measured, now));
@@ -90,7 +97,21 @@ impl State {
     }
 
     pub fn has_room(&self) -> bool {
-        self.news.pressure < News::STOP && !self.is_open_set_over(2)
+        self.news.pressure < News::STOP && !self.is_open_set_over(2) && !self.pacer.gives_way
+    }
+
+    /// For a recall that must wait for a commit. One `stat` takes the lock several times, and if our writers took it back
+    /// in between, it would wait for a commit each time. So if those are slow, they rest a moment longer.
+    pub fn give_way(&mut self) {
+        if self.pacer.is_slow && !std::mem::replace(&mut self.pacer.gives_way, true) {
+            let (core, began) = (self.core.upgrade().expect("its state is in use"), self.env.now());
+            self.env.detach(Lane::Prompt, async move {
+                let _ = core.env.timeout(core.settings.lease, core.sync()).await;
+                core.env.sleep((core.env.now() - began) / 8).await;
+                core.with(|state| state.pacer.gives_way = false);
+                core.signals.progress.raise();
+            });
+        }
     }
 
     /// A lock must be able to go whatever the backlog, so the write-backs that its recall waits for go too.
@@ -124,5 +145,27 @@ impl State {
                 DELAY_PER_BYTE.mul_f64(bytes as f64 * (DOUBLINGS * pressure).exp2() / (1.0 - pressure));
             self.pacer.paid_at = (self.pacer.paid_at.max(now) + delay.min(MAX_DELAY)).min(now + MAX_DEBT);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_follows_the_rate_of_large_commits_and_not_the_latency_of_small_ones() {
+        let (mut pacer, mut now) = (Pacer::default(), Instant::default());
+        let mut flush = |bytes: u64, millis| {
+            let (began, changes) = (now, Changes { cost: bytes * COST_PER_BYTE, ..Changes::default() });
+            now = began + Duration::from_millis(millis);
+            pacer.note_flush(&changes, began, now);
+            pacer.window(now)
+        };
+        assert_eq!([flush(4096, 1), flush(4096, 2000)], [FIRST_WINDOW; 2]);
+        assert_eq!([flush(1 << 20, 1), flush(8 << 20, 8), flush(4096, 900)], [8 << 20, 64 << 20, 64 << 20]);
+        assert_eq!(
+            [flush(1 << 20, 1200), flush(4096, 20_000), flush(1 << 20, 1)],
+            [1 << 18, 1 << 18, 8 << 20]
+        );
     }
 }

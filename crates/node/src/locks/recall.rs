@@ -55,6 +55,7 @@ impl State {
         }
         if self.items.has_changes_in(&recall.range) {
             self.env.mark(Mark::CommitForRecall);
+            self.give_way();
         }
         let id = self.locks.recalls.add(recall, self.env.now());
         self.answer_recall(id);

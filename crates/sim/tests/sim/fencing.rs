@@ -222,7 +222,7 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
     {
         let mut shape = small();
         shape.settings.commit_interval = SECOND;
-        // Or it would let the locks that were taken go by itself, and carry on as the same incarnation.
+        // It must still claim a lock that was taken, or it would carry on as the same incarnation.
         shape.settings.lock_idle_time = LONG;
         play(0..5, shape, async |cluster, [sleeper, other]| {
             let unlink = |name: &str| Op::Unlink((Ino::ROOT, name.into()));
@@ -239,6 +239,7 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             }
             sleeper.call(unlink("ours")).await.unwrap();
             other.call(unlink("before")).await.unwrap();
+            sleeper.write(files[3], 0, version(1)).await.unwrap();
             sleeper.sync().await.unwrap();
 
             sleeper.process.strike(Blow::Pause(LONG));

@@ -10,6 +10,7 @@ mod changes;
 mod checkpoints;
 mod compaction;
 mod crowds;
+mod deaths;
 mod declarations;
 mod deleting;
 mod failover;

@@ -223,11 +223,13 @@ fn a_sector_that_is_rewritten_in_its_place_after_it_was_sent_is_sent_again() {
             writer.write(ino, piece % 4 * MIB, noise(piece, MIB)).await.unwrap();
         }
         cluster.world.sleep(SECOND / 2).await;
+        writer.write(ino, 0, noise(12, SECTOR)).await.unwrap();
+        let before = cluster.world.count(Mark::DataSentEarly);
         (0..2).for_each(|server| cluster.world.cut(Machine::Server(server), writer.process.machine, SECOND));
         let (synced, ()) = futures::join!(writer.node.sync(), async {
             for round in 1..3 {
                 cluster.world.sleep(SECOND / 4).await;
-                assert_eq!(cluster.world.count(Mark::DataSentEarly) > 0, round == 2);
+                assert_eq!(cluster.world.count(Mark::DataSentEarly) > before, round == 2);
                 for piece in 0..3 {
                     writer.write(ino, piece * MIB, noise(100 * round + piece, MIB)).await.unwrap();
                 }
