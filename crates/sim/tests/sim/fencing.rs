@@ -222,8 +222,6 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
     {
         let mut shape = small();
         shape.settings.commit_interval = SECOND;
-        // It must still claim a lock that was taken, or it would carry on as the same incarnation.
-        shape.settings.lock_idle_time = LONG;
         play(0..5, shape, async |cluster, [sleeper, other]| {
             let unlink = |name: &str| Op::Unlink((Ino::ROOT, name.into()));
             let Ok(Answer::Facts(unnamed)) = sleeper.call(Op::CreateUnnamed { dir: Ino::ROOT }).await else {
@@ -239,10 +237,11 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             }
             sleeper.call(unlink("ours")).await.unwrap();
             other.call(unlink("before")).await.unwrap();
-            sleeper.write(files[3], 0, version(1)).await.unwrap();
             sleeper.sync().await.unwrap();
 
             sleeper.process.strike(Blow::Pause(LONG));
+            // If it woke to the recalls, it would answer them and carry on as the same incarnation.
+            cluster.servers().for_each(|server| cluster.world.reset_between(sleeper.process.machine, server));
             let fail_over = async |is_fenced| {
                 cluster.world.sleep(2 * SECOND).await;
                 if failover == Some(is_fenced) {
