@@ -212,6 +212,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     meanwhile_send(core, &life, writes.flush()).await?;
     core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
+    debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {
         counter,
         run,
@@ -219,6 +220,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         data: changes.data.clone(),
         freed: changes.freed.clone(),
         inodes: changes.inodes,
+        sums: Some(changes.sums.clone()),
     };
     let directories = changes.directories();
     drop(changes);

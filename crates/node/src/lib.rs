@@ -33,6 +33,7 @@ mod sieves;
 mod snapshots;
 mod space;
 mod state;
+mod totals;
 mod txn;
 
 use std::sync::Arc;
@@ -59,12 +60,13 @@ pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,
 };
-pub use crate::snapshots::is_reserved;
+pub use crate::snapshots::{ChangeKind, ChangeQuery, Changed, Temporary, Until, is_reserved};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
+pub use shoal_format::totals::{Amount, ByUser};
 pub use shoal_format::wire::{Aim, Use};
 
 /// Cheap to clone. Dropping the last clone without [`Node::leave`] is a crash, as far as the cluster can tell.

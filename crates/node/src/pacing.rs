@@ -135,7 +135,7 @@ impl State {
         open.cost.max(crumbs * SECTOR) >= self.settings.commit_item_bytes * times
             || open.cost >= COST_PER_BYTE * window * times
             || open.data_bytes() >= self.settings.commit_data_bytes.min(window) * times
-            || (open.data.len() + open.freed.len()) as u64 + crumbs >= most_extents
+            || open.listed_extents() as u64 + crumbs >= most_extents
     }
 
     pub fn charge(&mut self, bytes: u64, now: Instant) {

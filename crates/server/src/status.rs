@@ -8,6 +8,7 @@ use shoal_env::{Env, Instant};
 use shoal_format::spread::Round;
 use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
+use siphasher::sip::SipHasher;
 
 use crate::backlog::Backlog;
 use crate::damaged_data::DamagedData;
@@ -16,6 +17,7 @@ use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::probes::Probes;
+use crate::upgrade::rolling::Peers;
 use crate::view::{self, Published};
 use crate::workers::Workers;
 
@@ -35,6 +37,7 @@ pub struct Reporter {
     pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
+    pub peers: Arc<Peers>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -53,6 +56,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
+    let processes = reporter.peers.processes();
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -95,6 +99,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
+        volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),
@@ -106,10 +111,13 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tags: catalog.ledgers.tags.count.max(0) as u64,
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
-        snapshots: snapshots.live().count() as u64,
+        snapshots: snapshots.live().filter(|it| !it.is_temporary()).count() as u64,
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
+        upgraded_to: published.state.features.release(),
+        can_upgrade: !published.state.features.upgrade(reporter.env.release()).is_empty(),
+        processes,
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers

@@ -54,3 +54,18 @@ fn package() {
 fn snapshots() {
     run("snapshots", NO_TIMED_COMMITS);
 }
+
+#[test]
+fn changes() {
+    run("changes", "");
+}
+
+#[test]
+fn backup() {
+    run("backup", "");
+}
+
+#[test]
+fn totals() {
+    run("totals", NO_TIMED_COMMITS);
+}

@@ -40,7 +40,7 @@ impl Members {
             Forfeit::Beginning | Forfeit::UnderWay(_) => true,
             Forfeit::Ending(_) => false,
         };
-        has_stake && !self.wardens.has_gone(who)
+        has_stake && !self.wardens.has_gone(who) && self.published.read().state.features.has(FORFEITS)
     }
 
     /// For such a node. True if [`Members::begin_forfeit`] must follow.
@@ -60,9 +60,6 @@ impl Members {
     /// Refused only if the node has been closed.
     pub(super) async fn begin_forfeit(&self, accused: Accused) -> Result<(), Refusal> {
         let who = accused.who;
-        if !self.published.read().state.features.has(FORFEITS) {
-            self.journal.enqueue(Record::FeatureOn { name: FORFEITS.into() }, |_| ()).await?;
-        }
         let token = self.env.random();
         let record = Record::Forfeit { who, token, is_over: false };
         let (counter, ticket) =

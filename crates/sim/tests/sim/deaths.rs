@@ -1,6 +1,6 @@
 //! A leader or a node that has gone is soon known to have, and one that is only slow is given its time.
 
-use shoal_env::{Mark, Side};
+use shoal_env::Mark;
 use shoal_format::warden::FromWarden;
 use shoal_sim::model::Op;
 
@@ -73,8 +73,8 @@ fn a_machine_that_has_stood_still_before_is_given_longer() {
 /// Plays the node's warden.
 async fn tell_leader(cluster: &Cluster, node: &Client, message: FromWarden) {
     let (env, (leader, hello)) = (cluster.outside.env(), node.node.introduction().unwrap());
-    let stream = env.secure(env.connect(&leader).await.unwrap(), Side::Client).await.unwrap();
-    let (_reader, outbox, writing) = shoal_env::split(stream);
+    let stream = env.connect(&leader).await.unwrap();
+    let (_reader, outbox, writing) = shoal_env::handshake::as_client(&env, stream).await.unwrap();
     outbox.send(&hello);
     outbox.send(&message);
     let _ = env.timeout(SECOND / 10, writing).await;

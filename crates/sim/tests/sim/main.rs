@@ -14,6 +14,7 @@ mod deaths;
 mod declarations;
 mod deleting;
 mod failover;
+mod feed;
 mod fencing;
 mod filling;
 mod followers;
@@ -43,6 +44,7 @@ mod spread;
 mod stores;
 mod streams;
 mod takeovers;
+mod upgrades;
 mod walks;
 mod witnesses;
 
