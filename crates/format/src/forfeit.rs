@@ -1,17 +1,27 @@
 //! A silent node *forfeits* those of its locks that other nodes need, and stays a member.
 //!
 //! None of its commits is taken meanwhile. When it is back it gives those locks up, and carries on unless it had changed
-//! something under them. Only the leader that took them knows which they are, so its successor closes the node.
+//! something under them. Only the server that took them knows which they are, so the node is closed if another takes its place.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::lock::Mode;
 use crate::wire::News;
 use crate::{CommitNo, Incarnation, KeyRange};
 
 /// The members that are forfeiting locks, each with the token of the record that began it.
 pub type Forfeiting = BTreeMap<Incarnation, u64>;
+
+/// What such a member's hello says that it holds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Declaration {
+    pub who: Incarnation,
+    pub attempt: u64,
+    pub locks: Arc<[(KeyRange, Mode)]>,
+}
 
 /// The answer to a hello that declares locks which were taken.
 #[derive(Debug, Clone, Serialize, Deserialize)]

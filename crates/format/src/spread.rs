@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::forfeit::Declaration;
 use crate::key::range;
 use crate::limits::INODE_GROUP;
 use crate::record::Record;
@@ -84,6 +85,10 @@ pub enum Word {
     },
     /// Answered by [`Report::Openers`]. Such answers keep the order of the questions.
     WhoHasOpen(Ino),
+    /// This node is [forfeiting](crate::forfeit) its locks. Others get what they need of them.
+    TakeFrom(Incarnation),
+    /// No more is taken for now. Answered by [`Report::Forfeited`].
+    StopTaking(Declaration),
 }
 
 /// From the standby.
@@ -94,6 +99,8 @@ pub enum Report {
     Round(Round),
     /// Those that may have the file open.
     Openers(Vec<Incarnation>),
+    /// In the order of the questions.
+    Forfeited(Vec<(KeyRange, bool)>),
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

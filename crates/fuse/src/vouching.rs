@@ -155,16 +155,15 @@ impl Voucher {
 
     /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for as long as the port is open.
     pub fn take_leave(&self) {
-        self.say(FromWarden::Leaving, 0);
+        self.say(FromWarden::Leaving);
     }
 
     pub fn report_death(&self) {
-        self.say(FromWarden::NodeDied, 16);
+        self.say(FromWarden::NodeDied);
     }
 
-    /// To the leaders whose protocol has the message.
-    fn say(&self, message: FromWarden, since: u32) {
-        for outbox in self.desk.outboxes.lock().values().filter(|outbox| outbox.protocol() >= since) {
+    fn say(&self, message: FromWarden) {
+        for outbox in self.desk.outboxes.lock().values() {
             outbox.queue(&message);
             outbox.write_here();
         }

@@ -288,9 +288,11 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
     let (mut silence, mut since) = (Duration::ZERO, env.now());
     loop {
         let began = env.now();
+        // Only Ceph is polled, and an idle node hears little at the best of times.
+        let between_asks = if silence < 3 * interval { interval } else { interval / 4 };
         if silence < overdue {
             env.sleep(overdue - silence).await;
-        } else if silence > lease / 2 || is_replaced(env, volume, term, interval / 4).await? {
+        } else if silence > lease / 2 || is_replaced(env, volume, term, between_asks).await? {
             return Ok(());
         }
         silence += overdue.min(env.now() - began);

@@ -209,6 +209,9 @@ fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
     if ABSENCE_SEEDS.contains(&seed) {
         (settings.max_locks, settings.lock_idle_time) = (2048, Duration::from_secs(3600));
         settings.absence_timeout = 8 * settings.lease;
+        if seed.is_multiple_of(3) {
+            (settings.leader_locks_per_s, settings.lock_stripe) = (0, 256);
+        }
     }
     if QUERY_SEEDS.contains(&seed) {
         settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);

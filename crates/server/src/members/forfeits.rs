@@ -8,10 +8,12 @@
 //! did so later, and could have done the same had it committed in time.
 
 use std::io;
+use std::sync::Arc;
 
+use futures::FutureExt;
 use shoal_env::{Mark, Milestone};
 use shoal_format::features::FORFEITS;
-use shoal_format::forfeit::Forfeited;
+use shoal_format::forfeit::Declaration;
 use shoal_format::lock::Mode;
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Incarnation, KeyRange};
@@ -19,7 +21,7 @@ use tracing::info;
 
 use super::{Members, Roster, Seat};
 use crate::events::Accused;
-use crate::locks::broken;
+use crate::locks::{LANE, broken};
 
 /// How far a seat has come in this. The numbers are the token of the journal's record.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,18 +42,25 @@ impl Members {
             Forfeit::Beginning | Forfeit::UnderWay(_) => true,
             Forfeit::Ending(_) => false,
         };
-        has_stake && !self.wardens.has_gone(who) && self.published.read().state.features.has(FORFEITS)
+        !seat.undeclared
+            && has_stake
+            && !self.wardens.has_gone(who)
+            && self.published.read().state.features.has(FORFEITS)
     }
 
     /// For such a node. True if [`Members::begin_forfeit`] must follow.
-    pub(super) fn take_locks(&self, seat: &mut Seat) -> bool {
+    pub(super) fn take_locks(&self, who: Incarnation, seat: &mut Seat) -> bool {
         match (seat.forfeit, seat.holder) {
             (Forfeit::No, Some(holder)) => {
                 seat.forfeit = Forfeit::Beginning;
                 self.locks.hang_up(holder);
                 return true;
             }
-            (Forfeit::UnderWay(_), Some(holder)) => self.locks.take_from(holder),
+            (Forfeit::UnderWay(_), Some(holder)) if !seat.undeclared => {
+                seat.takings += 1;
+                self.locks.take_from(holder);
+                self.lock_servers.take_from(who);
+            }
             _ => {}
         }
         false
@@ -71,7 +80,7 @@ impl Members {
         self.with_roster(|roster| {
             if let Some(seat) = roster.seats.get_mut(&who) {
                 seat.forfeit = Forfeit::UnderWay(token);
-                self.take_locks(seat);
+                self.take_locks(who, seat);
             }
         });
         Ok(())
@@ -79,64 +88,73 @@ impl Members {
 
     /// For a hello. Gives some of its `locks` that the node must give up first. If there are none, it may be welcomed.
     pub async fn end_forfeit(
-        &self,
+        self: &Arc<Self>,
         who: Incarnation,
         locks: &[(KeyRange, Mode)],
         attempt: u64,
     ) -> io::Result<Vec<(KeyRange, bool)>> {
-        let stop_taking = |seat: &Seat| match seat.forfeit {
-            Forfeit::UnderWay(token) | Forfeit::Ending(token) => {
-                Some((token, self.locks.stop_taking_from(seat.holder?)))
-            }
-            Forfeit::No | Forfeit::Beginning => None,
+        let too_late = || broken("the hello is too late");
+        let look = |roster: &mut Roster| {
+            roster.seats.get(&who).map(|seat| (seat.forfeit, seat.undeclared, seat.takings))
         };
-        let look =
-            |roster: &mut Roster| (roster.seats.get(&who).and_then(stop_taking), roster.is_forfeiting(who));
-        let (token, taken) = match self.with_roster(look) {
-            (Some(stopped), _) => stopped,
-            (None, true) => return Err(broken("the node is being fenced")),
-            (None, false) => return Ok(Vec::new()),
-        };
-        // There may be any number of locks, so this is done under no mutex.
-        let forfeited = Vec::from_iter(taken.among(locks).take(Forfeited::MAX_LOCKS));
-        self.with_roster(|roster| {
-            if roster.is_too_late(who, attempt) {
-                return Err(broken("the hello is too late"));
+        let token = match self.with_roster(look) {
+            None | Some((Forfeit::No, ..)) => return Ok(Vec::new()),
+            Some((Forfeit::Beginning, ..)) => return Err(too_late()),
+            Some((Forfeit::Ending(token), ..)) => token,
+            // The locks have moved, so whoever knew what was taken may have gone.
+            Some((Forfeit::UnderWay(_), true, _)) => {
+                self.let_retire(who).await;
+                return Ok(Vec::new());
             }
+            before @ Some((Forfeit::UnderWay(token), false, _)) => {
+                let forfeited = self.stop_taking(Declaration { who, attempt, locks: locks.into() }).await;
+                let forfeited = forfeited.ok_or_else(too_late)?;
+                if !forfeited.is_empty() {
+                    return Ok(forfeited);
+                }
+                let roster = &mut *self.roster.lock();
+                if look(roster) != before || roster.is_too_late(who, attempt) {
+                    return Err(too_late());
+                }
+                roster.end_forfeit(who, token, attempt, self.env.now());
+                self.env.witness(Milestone::Restored(who));
+                token
+            }
+        };
+        self.journal.append(Record::Forfeit { who, token, is_over: true }).await.map_err(broken)?;
+        self.env.mark(Mark::NodeRestored);
+        info!(event = "node_restored", incarnation = who.0, "a fenced node is back, and has lost nothing");
+        Ok(Vec::new())
+    }
+
+    /// Gives some of the declared locks that were taken, here or by lock servers.
+    async fn stop_taking(&self, declaration: Declaration) -> Option<Vec<(KeyRange, bool)>> {
+        let who = declaration.who;
+        let (here, elsewhere) = self.with_roster(|roster| {
+            let holder =
+                roster.seats.get(&who)?.holder.filter(|_| !roster.is_too_late(who, declaration.attempt))?;
             // Or a reader that goes through its files would take more before each of its hellos.
             if roster.excuse_long_hello(who) {
                 roster.hear(who, self.env.now());
             }
-            if forfeited.is_empty() {
-                let taken_now = roster.seats.get(&who).and_then(stop_taking);
-                if !taken_now.is_some_and(|(_, now)| std::sync::Arc::ptr_eq(&now, &taken)) {
-                    return Err(broken("more locks were taken meanwhile"));
-                }
-                roster.end_forfeit(who, token, attempt, self.env.now());
-                self.env.witness(Milestone::Restored(who));
-            }
-            Ok(())
+            Some((self.locks.stop_taking_from(holder), self.lock_servers.stop_taking(&declaration)))
         })?;
-        if forfeited.is_empty() {
-            self.journal.append(Record::Forfeit { who, token, is_over: true }).await.map_err(broken)?;
-            self.env.mark(Mark::NodeRestored);
-            info!(
-                event = "node_restored",
-                incarnation = who.0,
-                "a node that forfeited locks is back, and has lost no change"
-            );
-        }
-        Ok(forfeited)
+        let elsewhere = futures::future::try_join_all(elsewhere).await.ok()?.concat();
+        Some([here.among(&declaration.locks), elsewhere].concat())
     }
 
     /// Closes a node that can't carry on without what was taken, or has no need to.
-    pub async fn let_retire(&self, who: Incarnation) {
+    pub async fn let_retire(self: &Arc<Self>, who: Incarnation) {
         let is_first = self.with_roster(|roster| {
             let seat = roster.seats.get_mut(&who).filter(|seat| matches!(seat.forfeit, Forfeit::UnderWay(_)));
             seat.is_some_and(|seat| !std::mem::replace(&mut seat.closing, true))
         });
         if is_first {
-            self.send_away(who).await;
+            // It must be closed even if it hangs up.
+            let members = self.clone();
+            let closing = async move { members.send_away(who).await }.boxed().shared();
+            self.env.detach(LANE, closing.clone());
+            closing.await;
         }
     }
 

@@ -2,14 +2,19 @@
 
 use parking_lot::Mutex;
 use shoal_env::Signal;
+use shoal_format::forfeit::Declaration;
 use shoal_format::spread::Round;
-use shoal_format::{Incarnation, Ino};
+use shoal_format::{Incarnation, Ino, KeyRange};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Roster;
 
-/// Who may have this file open.
-pub type Question = (Ino, oneshot::Sender<Vec<Incarnation>>);
+/// Each is sent as the [`Word`](shoal_format::spread::Word) of the same name.
+pub enum Question {
+    WhoHasOpen(Ino, oneshot::Sender<Vec<Incarnation>>),
+    TakeFrom(Incarnation),
+    StopTaking(Declaration, oneshot::Sender<Vec<(KeyRange, bool)>>),
+}
 
 #[derive(Default)]
 pub struct LockServers {
@@ -44,10 +49,38 @@ impl LockServers {
         self.known.lock().servers.iter().any(|(_, round)| round.awaited.binary_search(&who).is_ok())
     }
 
+    /// Whether that may be because it hasn't said what it holds.
+    pub fn await_hello_of(&self, who: Incarnation) -> bool {
+        let awaits = |round: &Round| round.status.recovering && round.awaited.binary_search(&who).is_ok();
+        self.known.lock().servers.iter().any(|(_, round)| awaits(round))
+    }
+
+    pub fn take_from(&self, who: Incarnation) {
+        self.known
+            .lock()
+            .servers
+            .iter()
+            .for_each(|(questions, _)| _ = questions.send(Question::TakeFrom(who)));
+    }
+
+    /// An answer is cancelled if its server fails.
+    pub fn stop_taking(&self, declaration: &Declaration) -> Vec<oneshot::Receiver<Vec<(KeyRange, bool)>>> {
+        let ask = |(questions, _): &(mpsc::UnboundedSender<_>, _)| {
+            let (answer, answered) = oneshot::channel();
+            let _ = questions.send(Question::StopTaking(declaration.clone(), answer));
+            answered
+        };
+        self.known.lock().servers.iter().map(ask).collect()
+    }
+
     /// The answer is cancelled if the server fails.
     pub fn ask_for_openers(&self, place: usize, ino: Ino) -> oneshot::Receiver<Vec<Incarnation>> {
         let (answer, answered) = oneshot::channel();
-        self.known.lock().servers.get(place).map(|(questions, _)| questions.send((ino, answer)));
+        self.known
+            .lock()
+            .servers
+            .get(place)
+            .map(|(questions, _)| questions.send(Question::WhoHasOpen(ino, answer)));
         answered
     }
 

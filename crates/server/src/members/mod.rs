@@ -292,9 +292,10 @@ fn judge(
         let is_among = |holders: &BTreeSet<_>| seat.holder.is_some_and(|holder| holders.contains(&holder));
         let is_fence_needed = seat.undeclared && awaited.undeclared
             || is_among(&awaited.file_lockers)
-            || members.lock_servers.await_node(*who)
+            || members.lock_servers.await_hello_of(*who)
             || members.notices.awaits_commit_of(*who);
-        let is_needed = is_fence_needed || is_among(&awaited.holders);
+        let is_needed =
+            is_fence_needed || is_among(&awaited.holders) || members.lock_servers.await_node(*who);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
@@ -322,7 +323,7 @@ fn judge(
                 && silence(seat) <= settings.absence_timeout
                 && members.is_worth_keeping(*who, seat)
             {
-                if members.take_locks(seat) {
+                if members.take_locks(*who, seat) {
                     seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
                     silent.push((members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard), None));
                 }

@@ -42,6 +42,8 @@ pub struct Seat {
     /// When its warden reported that.
     pub died: Option<Instant>,
     pub(super) forfeit: Forfeit,
+    /// How often the taking of its locks has been begun or taken up again.
+    pub takings: u64,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
     /// How often the locks had moved when its fence was due although a follower lacked a size.
@@ -60,6 +62,7 @@ impl Seat {
             undeclared: false,
             closing: false,
             died: None,
+            takings: 0,
             forfeit: Forfeit::No,
             has_unsafe_sendfile: false,
             moves_when_due: None,

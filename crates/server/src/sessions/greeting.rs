@@ -5,8 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use futures::{FutureExt, future};
+use futures::future;
 use shoal_env::{Mark, Outbox};
 use shoal_format::features::Outdated;
 use shoal_format::forfeit::Forfeited;
@@ -18,7 +17,7 @@ use shoal_format::{Incarnation, Ino, codec};
 use tracing::{error, info};
 
 use super::{Parts, broken, changes};
-use crate::locks::{Declared, Holder, LANE};
+use crate::locks::{Declared, Holder};
 use crate::members::{Posted, Roster};
 use crate::status;
 use crate::upgrade::rolling::{Entry, Who};
@@ -139,10 +138,7 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
             }
         }
         Hello { purpose: Purpose::Retire(who), .. } => {
-            // It must be closed even if it hangs up.
-            let (members, (done, closed)) = (parts.members.clone(), oneshot::channel());
-            parts.env.detach(LANE, async move { _ = members.let_retire(who).map(|()| done.send(())).await });
-            let _ = closed.await;
+            parts.members.let_retire(who).await;
             fenced(parts, who).await?
         }
     };

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shoal_env::{FrameReader, Outbox};
 use shoal_format::record::Record;
 use shoal_format::spread::{LockMap, Report, Word};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Spreader;
 use crate::locks::broken;
@@ -22,6 +22,11 @@ pub struct Standby {
     reader: FrameReader,
     outbox: Outbox,
     batches: Subscription<Arc<[Record]>>,
+}
+
+fn pass_on<T>(answer: T, askers: &Mutex<VecDeque<oneshot::Sender<T>>>) -> io::Result<()> {
+    let _ = askers.lock().pop_front().ok_or_else(|| broken("an answer to no question"))?.send(answer);
+    Ok(())
 }
 
 fn too_far_behind() -> io::Error {
@@ -72,16 +77,25 @@ impl Standby {
         outbox.send(&Word::Begin { map: map.clone(), place });
 
         let (outbox, asked) = (&*outbox, Mutex::new(VecDeque::new()));
+        let stopped = Mutex::new(VecDeque::new());
+        let put = |question| match question {
+            Question::WhoHasOpen(ino, answer) => {
+                asked.lock().push_back(answer);
+                Word::WhoHasOpen(ino)
+            }
+            Question::TakeFrom(who) => Word::TakeFrom(who),
+            Question::StopTaking(declaration, answer) => {
+                stopped.lock().push_back(answer);
+                Word::StopTaking(declaration)
+            }
+        };
         let (rounds, mut reported) = mpsc::channel(1);
         let sending = async {
             loop {
                 tokio::select! {
                     biased;
                     batch = batches.next() => outbox.queue(&Word::Batch(batch.ok_or_else(too_far_behind)?)),
-                    Some((ino, answer)) = questions.recv() => {
-                        asked.lock().push_back(answer);
-                        outbox.queue(&Word::WhoHasOpen(ino));
-                    }
+                    Some(question) = questions.recv() => outbox.queue(&put(question)),
                 }
                 outbox.write_here();
             }
@@ -92,13 +106,8 @@ impl Standby {
                     Report::Round(round) => {
                         rounds.try_send(round).map_err(|_| broken("a report that wasn't asked for"))?
                     }
-                    Report::Openers(openers) => {
-                        _ = asked
-                            .lock()
-                            .pop_front()
-                            .ok_or_else(|| broken("an answer to no question"))?
-                            .send(openers)
-                    }
+                    Report::Openers(openers) => pass_on(openers, &asked)?,
+                    Report::Forfeited(locks) => pass_on(locks, &stopped)?,
                     Report::Ready => return Err(broken("it is ready twice")),
                 }
             }

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, FrameReader, Mark, Outbox, Signal};
 use shoal_format::accounts::{Accounts, Standing};
+use shoal_format::forfeit::Declaration;
 use shoal_format::key::range;
 use shoal_format::record::Record;
 use shoal_format::spread::{LockMap, Round};
 use shoal_format::status::LockServerStatus;
 use shoal_format::wire::{Call, LocksHello, Reply, ToNode, ToServer};
-use shoal_format::{Incarnation, Ino, Settings};
+use shoal_format::{Incarnation, Ino, KeyRange, Settings};
 use tracing::{debug, error};
 
 use crate::locks::{Declared, Holder, Locks, Request, broken, serve_connection};
@@ -101,6 +102,27 @@ impl LockServer {
         if seats.undeclared.remove(&who) && seats.undeclared.is_empty() {
             self.locks.end_recovery();
         }
+    }
+
+    /// No hello of its is taken meanwhile. A copy that has the forfeit has all its commits.
+    pub(super) fn take_from(&self, who: Incarnation) {
+        let is_forfeiting = self.published.read().state.forfeiting().contains_key(&who);
+        if let Some((holder, attempt)) = self.seats.lock().taken.get_mut(&who).filter(|_| is_forfeiting) {
+            *attempt = u64::MAX;
+            self.locks.hang_up(*holder);
+            self.locks.take_from(*holder);
+        }
+    }
+
+    /// Any later hello comes after the leader has welcomed the node again.
+    pub(super) fn stop_taking(&self, declaration: &Declaration) -> Vec<(KeyRange, bool)> {
+        let taken = self.seats.lock().taken.get_mut(&declaration.who).map(|(holder, attempt)| {
+            if *attempt == u64::MAX {
+                *attempt = declaration.attempt;
+            }
+            self.locks.stop_taking_from(*holder)
+        });
+        taken.unwrap_or_default().among(&declaration.locks)
     }
 
     /// Those that may have `ino` open.

@@ -118,6 +118,10 @@ impl Offer {
                         rounds.try_send((silent, last_disk)).map_err(broken)?
                     }
                     Word::WhoHasOpen(ino) => outbox.send(&Report::Openers(server.openers(ino))),
+                    Word::TakeFrom(who) => server.take_from(who),
+                    Word::StopTaking(declaration) => {
+                        outbox.send(&Report::Forfeited(server.stop_taking(&declaration)))
+                    }
                     Word::State(_) | Word::Begin { .. } => return Err(broken("we have begun already")),
                 }
             }

@@ -7,11 +7,18 @@ use shoal_sim::model::{Answer, Op};
 
 use super::*;
 
-fn patient() -> Shape {
+/// With the locks at the leader, and at a standby.
+fn play_both(scenario: impl AsyncFn(&Arc<Cluster>, [Client; 2])) {
     let mut shape = small();
     (shape.settings.absence_timeout, shape.settings.lock_idle_time) =
         (Settings::default().absence_timeout, LONG);
-    shape
+    for lock_servers in [0, 1] {
+        play(0..4, shape.clone(), async |cluster, nodes| {
+            cluster.until("ready", |it| it.lock_servers.len() == lock_servers && !it.recovering).await;
+            scenario(cluster, nodes).await
+        });
+        shape.settings.leader_locks_per_s = 0;
+    }
 }
 
 fn cut_off(cluster: &Cluster, node: &Client) {
@@ -51,7 +58,7 @@ fn seeds_in_which_nodes_come_back_keep_every_promise() {
 
 #[test]
 fn a_node_keeps_its_changes_and_sees_those_that_others_made_under_its_other_locks() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         absent.mount();
         let [changed, read, written] = files(&absent).await;
         for (byte, seconds) in [(3, 1), (5, 46)] {
@@ -74,7 +81,7 @@ fn a_node_keeps_its_changes_and_sees_those_that_others_made_under_its_other_lock
 #[test]
 fn a_change_that_another_has_read_past_is_never_committed() {
     // Its commit is on its way all the while, and arrives before its hello does.
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let [changed, ..] = files(&absent).await;
         sever(cluster, absent.process.machine, cluster.servers());
         let (synced, ()) = futures::join!(absent.sync(), async {
@@ -89,7 +96,7 @@ fn a_change_that_another_has_read_past_is_never_committed() {
 
 #[test]
 fn a_commit_whose_reply_was_lost_is_no_change_that_was_taken() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let [changed, later, _] = files(&absent).await;
         cluster.servers().for_each(|server| cluster.world.cut(server, absent.process.machine, LONG));
         let (synced, ()) = futures::join!(absent.sync(), async {
@@ -106,7 +113,7 @@ fn a_commit_whose_reply_was_lost_is_no_change_that_was_taken() {
 
 #[test]
 fn a_file_lock_is_kept_until_another_node_wants_it() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let [_, ino, wanted] = files(&absent).await;
         absent.sync().await.unwrap();
         assert!(absent.lock(flock(ino, 1), None).await.unwrap());
@@ -126,7 +133,7 @@ fn a_file_lock_is_kept_until_another_node_wants_it() {
 
 #[test]
 fn an_open_file_that_another_unlinks_is_kept() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let [_, ino, _] = files(&absent).await;
         absent.call(Op::Open(ino)).await.unwrap();
         cut_off(cluster, &absent);
@@ -142,7 +149,7 @@ fn an_open_file_that_another_unlinks_is_kept() {
 /// Each move only reads the directory that the other changes.
 #[test]
 fn two_moves_make_no_circle() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let mut lines = [[Ino::ROOT; 4]; 2];
         for (line, name) in lines.iter_mut().zip(["a", "b"]) {
             for depth in 1..4 {
@@ -165,7 +172,7 @@ fn two_moves_make_no_circle() {
 
 #[test]
 fn a_new_leader_closes_a_node_whose_locks_its_predecessor_took() {
-    play(0..5, patient(), async |cluster, [absent, other]| {
+    play_both(async |cluster, [absent, other]| {
         let [changed, ..] = files(&absent).await;
         cut_off(cluster, &absent);
         assert_holds(&other, changed, 1).await;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
+use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
 use shoal_format::lock::{Mode, Recall, Release};
 use shoal_format::{Key, KeyRange};
@@ -32,13 +33,14 @@ pub struct Taken {
 }
 
 impl Taken {
-    /// The parts of `locks` that can't be held so, each with whether it may be held shared.
-    pub fn among(&self, locks: &[(KeyRange, Mode)]) -> impl Iterator<Item = (KeyRange, bool)> {
-        locks.iter().filter(|(keys, _)| !keys.is_empty()).flat_map(move |(keys, mode)| {
+    /// The first parts of `locks` that can't be held so, each with whether it may be held shared.
+    pub fn among(&self, locks: &[(KeyRange, Mode)]) -> Vec<(KeyRange, bool)> {
+        let all = locks.iter().filter(|(keys, _)| !keys.is_empty()).flat_map(move |(keys, mode)| {
             let read = self.for_reading.overlapping(keys).take_while(|_| *mode != Mode::Shared);
             let all = self.wholly.overlapping(keys).map(|it| (it, false)).chain(read.map(|it| (it, true)));
             all.map(|(taken, keep_shared)| (range::clip(taken, keys), keep_shared))
-        })
+        });
+        all.take(Forfeited::MAX_LOCKS).collect()
     }
 }
 
