@@ -35,6 +35,7 @@ mod programs;
 mod pruning;
 mod returning_blocks;
 mod rings;
+mod scrubs;
 mod searches;
 mod seeds;
 mod sizes;
