@@ -38,7 +38,9 @@ impl Members {
     /// Whether a node that has locks on keys which others need is better kept than closed.
     pub(super) fn is_worth_keeping(&self, who: Incarnation, seat: &Seat) -> bool {
         let has_stake = match seat.forfeit {
-            Forfeit::No => seat.holder.is_some_and(|holder| self.locks.has_stake(holder)),
+            Forfeit::No => {
+                self.lock_servers.are_any() || seat.holder.is_some_and(|holder| self.locks.has_stake(holder))
+            }
             Forfeit::Beginning | Forfeit::UnderWay(_) => true,
             Forfeit::Ending(_) => false,
         };

@@ -40,6 +40,10 @@ impl LockServers {
         self.known.lock().servers[place].1 = round;
     }
 
+    pub fn are_any(&self) -> bool {
+        !self.known.lock().servers.is_empty()
+    }
+
     pub fn rounds(&self) -> Vec<Round> {
         self.known.lock().servers.iter().map(|(_, round)| round.clone()).collect()
     }
