@@ -210,9 +210,7 @@ impl Locks {
     /// From now on, others get what they need of its locks on keys. Whoever waits for its stamp asks for the lock instead.
     pub fn take_from(&self, holder: Holder) {
         self.with(|State { table, tallies, .. }| {
-            if tallies.awaited().contains(&holder) {
-                tallies.retain(|_| false);
-            }
+            tallies.give_up_on(holder);
             table.take_from(holder);
         });
     }

@@ -332,6 +332,7 @@ impl Locks {
                     self.env.mark(Mark::LockRecalled);
                     state.send(from, ToNode::Recall(recall));
                 }
+                Action::StampTaken(dir) => state.forget_stamps(dir),
                 Action::BecameBusy => self.env.mark(Mark::DirectoryBusy),
             }
         }

@@ -75,6 +75,12 @@ impl Tallies {
         self.by_dir.retain(|dir, _| wanted(*dir));
     }
 
+    /// For one that has no lease, and will answer no question.
+    pub fn give_up_on(&mut self, holder: Holder) {
+        self.watches.forget(&[holder]);
+        self.by_dir.retain(|_, tally| tally.writers.get(&holder).is_none_or(|writer| !writer.is_asked));
+    }
+
     pub fn awaited(&self) -> BTreeSet<Holder> {
         let writers = self.by_dir.values().flat_map(|tally| &tally.writers);
         writers

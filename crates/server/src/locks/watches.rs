@@ -118,6 +118,14 @@ impl State {
         Stopped { all, change }
     }
 
+    /// A silent node has lost its lock on `dir`, and with it any change there that has been counted.
+    pub(super) fn forget_stamps(&mut self, dir: Ino) {
+        self.tallies.retain(|other| other != dir);
+        if self.tallies.watches.0.contains_key(&dir) {
+            self.stop_all_watchers(dir);
+        }
+    }
+
     /// For when changes that they have counted may have been lost.
     pub(super) fn stop_every_watcher(&mut self) {
         Vec::from_iter(self.tallies.watches.0.keys().copied())

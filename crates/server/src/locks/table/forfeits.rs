@@ -77,6 +77,8 @@ impl Table {
         if keep_shared || files_within(&range).is_empty() {
             let Taken { wholly, for_reading } = Arc::make_mut(&mut forfeit.taken);
             if keep_shared { for_reading } else { wholly }.insert(range.clone());
+            let is_joint = self.holds.has(from, &range, Mode::Joint);
+            self.actions.extend(is_joint.then_some(Action::StampTaken(range.start.ino)));
             self.chores.push(Chore::Release(from, Release { range, keep_shared, seen: u64::MAX }));
         }
     }

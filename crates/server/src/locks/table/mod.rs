@@ -61,6 +61,8 @@ pub enum Action {
         from: Holder,
         recall: Recall,
     },
+    /// A joint lock on this directory is being taken from a silent node.
+    StampTaken(Ino),
     /// Only to be counted.
     BecameBusy,
 }
