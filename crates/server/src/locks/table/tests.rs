@@ -36,6 +36,7 @@ fn said(locks: &mut Table, holders: &[Holder]) -> Vec<String> {
     let words = |action| match action {
         Action::Grant { to, ranges, .. } => format!("grant {} {:?}", number(to), ranges[0].1),
         Action::Recall { from, .. } => format!("recall {}", number(from)),
+        Action::StampTaken(_) => "stamp taken".to_owned(),
         Action::BecameBusy => "busy".to_owned(),
     };
     locks.take_actions().into_iter().map(words).collect()
