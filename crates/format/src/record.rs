@@ -153,6 +153,12 @@ pub enum Record {
     /// The totals are corrected, or a user's quota changes.
     Totals(totals::Step),
     Scrubbed(Scrub),
+    /// A node begins to [forfeit](crate::forfeit) locks, or has given up all that it forfeited under this token.
+    Forfeit {
+        who: Incarnation,
+        token: u64,
+        is_over: bool,
+    },
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -86,6 +86,8 @@ pub enum Purpose {
     Locks(LocksHello),
     /// The warden of this member's mount. [`crate::warden`] has the rest.
     Warden(Incarnation),
+    /// A member that has [forfeited](crate::forfeit) locks asks to be closed. Answered by [`Greeting::Fenced`].
+    Retire(Incarnation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -148,6 +150,8 @@ pub enum Greeting {
     Searching,
     /// No answer yet: a long hello is still arriving, or its locks are being entered. It promises nothing.
     Working,
+    /// The node is to give up these locks, and say hello again.
+    Forfeited(crate::forfeit::Forfeited),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -333,6 +337,8 @@ pub enum Notice {
     Snapshots { newest: Option<SnapshotId> },
     /// The totals are about to be read. Every node commits, and then answers.
     Counting,
+    /// A quota has changed. Every node gets the news, and then answers.
+    Quotas,
     /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
     Overwriting(Range<u64>),
 }
@@ -354,6 +360,7 @@ impl Notice {
                 | Notice::Commit { .. }
                 | Notice::Snapshots { .. }
                 | Notice::Counting
+                | Notice::Quotas
         )
     }
 }
@@ -641,7 +648,7 @@ pub enum Reply {
     Keys(Vec<Key>),
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
-    Totals(crate::totals::Answer),
+    Totals(Result<crate::totals::Answer, crate::quota::Problem>),
 }
 
 impl Reply {
@@ -736,6 +743,7 @@ pub struct News {
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
     pub newest_snapshot: Option<SnapshotId>,
+    pub quotas: crate::quota::Bulletin,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -94,7 +94,8 @@ use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
 pub use crate::control::{
-    HeldSnapshot, changes, counts, du, paths_of, query, query_after, retag, search, status,
+    HeldSnapshot, change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search,
+    status,
 };
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
