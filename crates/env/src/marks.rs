@@ -165,6 +165,8 @@ pub enum Mark {
     SearchAnsweredByStandby,
     /// It had to ask the leader whether that copy was up to date, since the first store didn't tell.
     SearchWaitedForLeader,
+    /// A filter was built of the tags in a chunk that waits.
+    ChunkFiltered,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,

@@ -21,7 +21,7 @@ use tracing::debug;
 use crate::Result;
 use crate::state::Core;
 
-/// After a standby has failed us, we stay with the leader for so many leases.
+/// When standbys fail us again and again, we stay with the leader ever longer, for up to about so many leases.
 const SHUNNING: u32 = 8;
 /// More of one commit would hold up our own searches.
 const MAX_HANDED_BYTES: usize = 256 << 10;
@@ -40,6 +40,8 @@ struct Leader {
     /// A search has had to do without.
     is_wanted: bool,
     is_standby: bool,
+    /// A standby is being dialled.
+    is_moving: bool,
     /// For the blocks that it was last given.
     handed_over: Option<oneshot::Receiver<Reply>>,
     last_id: u64,
@@ -116,18 +118,41 @@ pub fn disks(core: &Core) -> &Volume {
 }
 
 pub async fn call(core: &Core, call: Call) -> Result<Reply> {
-    let connections = &core.search_connections;
-    if call.is_for_search()
-        && let Some(answer) = send(connections, &call)
-    {
-        match core.env.timeout(core.settings.lease / 2, answer).await {
-            Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(oneshot::Canceled)) => {}
-            // It has no heartbeats, so this is how we notice that it is dead.
-            Err(_) => connections.hang_up(),
-        }
+    let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
+    if !call.is_for_search() {
+        return core.call(call).await;
     }
-    core.call(call).await
+    let attempt = async || match env.timeout(settings.lease / 2, send(connections, &call)?).await {
+        Ok(answer) => answer.ok(),
+        // It has no heartbeats, so this is how we notice that it is dead.
+        Err(_) => {
+            connections.hang_up();
+            None
+        }
+    };
+    if let Some(reply) = attempt().await {
+        return Ok(reply);
+    }
+    // A busy leader takes few searches at a time. So the first standby that we are sent to gets the call as well.
+    let by_standby = async {
+        loop {
+            connections.changed.when(|| connections.is_to_standby()).await;
+            if let Some(reply) = attempt().await {
+                return Ok(reply);
+            }
+        }
+    };
+    let by_session = async {
+        if connections.leader.lock().is_moving {
+            env.sleep(settings.heartbeat).await;
+        }
+        core.call(call.clone()).await
+    };
+    tokio::select! {
+        biased;
+        reply = by_session => reply,
+        reply = by_standby => reply,
+    }
 }
 
 fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Reply>> {
@@ -150,7 +175,8 @@ fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Repl
 /// Keeps a connection to the leader at `address`. It is dropped along with the session.
 pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Infallible {
     let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
-    let mut stays_until = Instant::default();
+    let (mut stays_until, mut shunning) = (Instant::default(), 0);
+    connections.leader.lock().is_moving = false;
     loop {
         // After a failover all nodes connect at once, and their sessions should come first.
         let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
@@ -158,10 +184,14 @@ pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Inf
         let mut ended = connect(core, (address, false), who, stays_until).await;
         if ended.is_ok() {
             while let Ok(standby) = &ended {
+                connections.leader.lock().is_moving = true;
                 // Two standbys may disagree for a moment, and send us to and fro.
                 ended = connect(core, (standby, true), who, env.now() + settings.heartbeat).await;
             }
-            stays_until = env.now() + settings.lease * SHUNNING;
+            connections.leader.lock().is_moving = false;
+            let is_again = shunning > 0 && env.now() < stays_until + settings.lease * SHUNNING;
+            shunning = if is_again { SHUNNING.min(2 * shunning) } else { 1 };
+            stays_until = env.now() + settings.lease * (shunning - 1);
         }
         debug!("the connection for searches has ended: {ended:?}");
         env.sleep(settings.heartbeat).await;
@@ -197,6 +227,7 @@ async fn connect(
         (leader.outbox, leader.is_standby) = (Some(outbox), is_standby);
     }
     let _connected = Connected(connections);
+    connections.changed.raise();
 
     let reading = async {
         loop {

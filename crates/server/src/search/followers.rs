@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use shoal_env::{FrameReader, Instant, Lane, Outbox, Signal};
 use shoal_format::follow::{CatchUp, Changes, Proposal, Update};
 use shoal_format::{CommitNo, Incarnation};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::directories::Noted;
 use super::{Role, Searches};
@@ -25,7 +26,13 @@ use crate::workers::{self, Workers};
 /// The standbys go on for this long after the last second that had too many searches.
 const LINGER: Duration = Duration::from_secs(60);
 
+/// The calls that the leader works on at once: on its own, and while it has standbys and is busy. Searches that fall back on it
+/// all together must not take the cores and the link that commits, locks and its heartbeat need.
+const CALLS: u32 = 48;
+const STAND_IN_CALLS: u32 = 3;
+
 pub struct Followers {
+    calls: Semaphore,
     workers: Arc<Workers>,
     demand: Mutex<Demand>,
     /// By connection: the address, and whether it has the state.
@@ -49,7 +56,7 @@ struct Demand {
 impl Followers {
     pub fn new(workers: Arc<Workers>) -> Self {
         let (demand, connected, changed) = Default::default();
-        Self { workers, demand, connected, changed }
+        Self { calls: Semaphore::new(CALLS as usize), workers, demand, connected, changed }
     }
 
     /// Counts searches, whoever answered them.
@@ -82,6 +89,12 @@ impl Followers {
                 self.note_change();
             }
         }
+    }
+
+    /// Waits until the leader may work on a search's call.
+    pub async fn admit(&self) -> Option<SemaphorePermit<'_>> {
+        let share = if self.chosen().is_empty() { 1 } else { CALLS / STAND_IN_CALLS };
+        self.calls.acquire_many(share).await.ok()
     }
 
     /// Those that are to answer, each with whether it has the state.

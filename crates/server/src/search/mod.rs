@@ -140,9 +140,12 @@ pub async fn answer(
     let meter = Arc::default();
     let volume = &searches.threads.volumes[place].metered(&meter);
     let count = u64::from(matches!(call, Call::Match(_) | Call::Snapshot(_)));
-    let mut is_confirmed = false;
+    let (mut is_confirmed, mut _turn) = (false, None);
     match (&searches.role, &call) {
-        (Role::Leader(followers), _) => followers.count(searches, count),
+        (Role::Leader(followers), _) => {
+            followers.count(searches, count);
+            _turn = followers.admit().await;
+        }
         (
             _,
             Call::Cache(_) | Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. },

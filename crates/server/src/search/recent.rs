@@ -4,17 +4,18 @@
 //! Read only when each is needed, they would cost a search three round trips in a row. A chunk that many searches look
 //! into gets a filter of its tags. Without searches, nothing is read or built.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use shoal_disk::{Caching, Result, Volume};
-use shoal_env::{Env, Lane, Task};
+use shoal_env::{Env, Lane, Mark, Task};
 use shoal_format::catalog::Part;
 use shoal_format::{CommitNo, Ptr, Settings, Tag, postings};
 use shoal_tree::Cursor;
+use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::view::Published;
@@ -43,7 +44,7 @@ struct Chunk {
     entries: u64,
     /// How often searches have had to look into it.
     looks: AtomicU64,
-    filter: OnceLock<TagFilter>,
+    filter: OnceCell<TagFilter>,
 }
 
 /// A Bloom filter that keeps all of a tag's bits in one word. A search asks hundreds, and misses the processor's cache
@@ -130,39 +131,32 @@ impl Recent {
 
 impl Chunks {
     /// Those that may have `tag`, and their commits.
-    pub async fn with(&self, volume: &Volume, tag: &Tag, settings: &Settings) -> (Vec<CommitNo>, Vec<Part>) {
+    pub async fn with(
+        &self,
+        env: &Env,
+        volume: &Volume,
+        tag: &Tag,
+        settings: &Settings,
+    ) -> (Vec<CommitNo>, Vec<Part>) {
         let hash = xxh3_64(tag.as_bytes());
         // So many may not all fit the cache, and then a look costs a read.
         let are_many = self.0.len() as u64 >= settings.backlog_chunks / 6;
-        let (mut parts, mut to_build) = (Vec::new(), Vec::new());
-        for chunk in self.0.iter() {
-            match chunk.filter.get() {
-                Some(filter) if !filter.may_have(hash) => continue,
-                Some(_) => {}
-                None => {
-                    let is_due = |looks| are_many || looks * ENTRIES_FOR_A_LOOK >= chunk.entries;
-                    // One search gets the task, and the count then starts again, in case that one fails.
-                    let counted = |looks| Some(if is_due(looks + 1) { 0 } else { looks + 1 });
-                    if chunk
-                        .looks
-                        .fetch_update(Relaxed, Relaxed, counted)
-                        .is_ok_and(|looks| is_due(looks + 1))
-                    {
-                        to_build.push(chunk);
-                        continue;
-                    }
-                }
-            }
-            parts.push((chunk.commit, chunk.part.clone()));
-        }
-        let built = join_all(to_build.iter().map(|chunk| build(volume, chunk.part.root))).await;
-        for (chunk, built) in to_build.into_iter().zip(built) {
-            // The search will meet any damage again, and deal with it.
-            if built.ok().is_none_or(|built| chunk.filter.get_or_init(|| built).may_have(hash)) {
-                parts.push((chunk.commit, chunk.part.clone()));
-            }
-        }
-        parts.into_iter().unzip()
+        let is_due = |chunk: &&Arc<Chunk>| {
+            !chunk.filter.initialized()
+                && (are_many || (chunk.looks.fetch_add(1, Relaxed) + 1) * ENTRIES_FOR_A_LOOK >= chunk.entries)
+        };
+        // One search builds each, and the others wait. If each built its own, slow searches would make one another slower.
+        let building = self.0.iter().filter(is_due).map(|chunk| {
+            chunk.filter.get_or_try_init(|| {
+                env.mark(Mark::ChunkFiltered);
+                Box::pin(build(volume, chunk.part.root))
+            })
+        });
+        // The search will meet any damage again, and deal with it.
+        join_all(building.collect::<Vec<_>>()).await;
+        let chunks =
+            self.0.iter().filter(|chunk| chunk.filter.get().is_none_or(|filter| filter.may_have(hash)));
+        chunks.map(|chunk| (chunk.commit, chunk.part.clone())).unzip()
     }
 }
 

@@ -64,7 +64,7 @@ impl Snapshot {
         let (all, most) = (&self.chunks, MAX_RECENT.min(MAX_RECENT_IN_ALL / sought.len().max(1)));
         let with_recent = sought.iter().zip(self.sources).map(|(sought, mut sources)| async move {
             let Sought::Tag(tag) = sought else { return sources };
-            let (commits, chunks) = all.with(volume, tag, &searches.settings).await;
+            let (commits, chunks) = all.with(&searches.env, volume, tag, &searches.settings).await;
             match entries_of(volume, &chunks, tag, most).await {
                 Ok(Some(recent)) => sources.recent = recent,
                 // The node will meet any trouble that we met, and knows what to do about it.

@@ -349,3 +349,49 @@ fn no_sync_waits_for_a_standby_and_no_search_for_the_store_of_a_fresh_commit() {
         [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
     });
 }
+
+#[test]
+fn searches_that_come_together_build_each_chunks_filter_once() {
+    let mut shape = Shape { servers: 1, ..crowded() };
+    shape.settings.backlog_chunks = 120;
+    play(0..2, shape, async |cluster, [writer, reader]| {
+        cluster.hold(Work::Compacting, true);
+        for i in 0..40 {
+            tagged_file(&writer, &format!("f{i}")).await;
+            writer.sync().await.unwrap();
+        }
+        let found = futures::future::join_all([&reader; 30].map(paths)).await;
+        assert!(found.iter().all(|found| found.len() == 40));
+        assert_eq!(cluster.world.count(Mark::ChunkFiltered), 40);
+        cluster.hold(Work::Compacting, false);
+    });
+}
+
+#[test]
+fn a_leader_takes_few_of_a_lost_standbys_searches_and_the_rest_go_back_to_a_standby() {
+    let mut shape = Shape { servers: 3, ..always() };
+    shape.settings.leader_timeout = 15 * SECOND;
+    play(0..2, shape, async |cluster, [writer, reader]| {
+        go_to_standby(cluster, &reader).await;
+        tagged_file(&writer, "f").await;
+        writer.sync().await.unwrap();
+        cluster.world.sleep(30 * SECOND).await;
+        let (leader, servers) = (cluster.leader().await, [0, 1, 2].map(Machine::Server));
+        let answers = |server: &Machine| cluster.process(*server).count(Mark::SearchAnsweredByStandby);
+        let before = servers.each_ref().map(answers);
+        paths(&reader).await;
+        let (standby, _) =
+            servers.into_iter().zip(before).find(|(it, before)| answers(it) > *before).unwrap();
+
+        // The leader can finish no search, since it can't read.
+        let begun = leader.count(Mark::SnapshotAsked);
+        sever(cluster, leader.machine, cluster.stores());
+        cluster.process(standby).strike(Blow::Kill);
+        cluster.world.sleep(SECOND / 20).await;
+        let all = futures::future::join_all([&reader; 30].map(paths));
+        let found = cluster.outside.env().timeout(5 * SECOND, all).await.unwrap();
+        assert!(found.iter().all(|found| found == &["f"]));
+        assert_eq!(leader.count(Mark::SnapshotAsked), begun + 3);
+        cluster.world.heal();
+    });
+}
