@@ -30,13 +30,15 @@ pub async fn offer(
 ) {
     let offer = Offer { env, settings, observer, address, duty };
     loop {
+        // An offer that has lasted is renewed at once, or a map that is made just then would lack us.
+        let pause = offer.env.sleep(offer.settings.leader_timeout);
         let lead = offer.observer.arbiter().lead().await.unwrap_or_default();
         if let Some(leader) = lead.address.filter(|leader| *leader != offer.address) {
             let Err(why) = offer.connect(&leader, lead.term).await;
             debug!("granting no locks for {leader}: {why}");
             offer.duty.set(None);
         }
-        offer.env.sleep(offer.settings.leader_timeout).await;
+        pause.await;
     }
 }
 
