@@ -76,7 +76,7 @@ impl LockServer {
             seats: Mutex::new(Seats { taken: BTreeMap::new(), undeclared }),
             rounds: AtomicU64::new(0),
             reported: Signal::default(),
-            earlier_requests: env.marks().get(Mark::LockRequest),
+            earlier_requests: super::requests(env),
         }
     }
 
@@ -127,7 +127,7 @@ impl LockServer {
         let status = LockServerStatus {
             address: self.map.servers[self.place].clone(),
             recovering: report.is_recovering,
-            requests: self.env.marks().get(Mark::LockRequest) - self.earlier_requests,
+            requests: super::requests(&self.env) - self.earlier_requests,
             locked_ranges: report.ranges as u64,
             lock_waiters: report.waiters as u64,
         };

@@ -47,6 +47,9 @@ use crate::workers::{Role, Workers};
 /// The load must last for so many seconds in a row. Moving the locks stops them all for a moment.
 const BUSY_SECONDS: u32 = 3;
 
+/// Where they were spread a moment ago, or a new leader finds the load there, for so many heartbeats.
+const BUSY_HEARTBEATS: u32 = 2;
+
 /// The locks stay spread for this long after the last second that had half that load.
 const LINGER: Duration = Duration::from_secs(300);
 
@@ -60,7 +63,8 @@ const LEASES_BETWEEN_TRIES: u32 = 16;
 /// Every node is sent the list.
 const MOST_SINGLES: usize = 4096;
 
-/// So many new busy directories are worth a new map, if their server has half as many requests again as its share.
+/// So many new busy directories are worth a new map, if their server has half as many requests again as its share. But no more
+/// often than a standby is tried.
 const STRAYS: usize = 8;
 
 pub struct Spreader {
@@ -76,6 +80,18 @@ pub struct Spreader {
     pub offers: Mutex<BTreeMap<String, (FrameReader, Outbox)>>,
 }
 
+/// Those that this process has had, tallies included.
+fn requests(env: &Env) -> u64 {
+    env.marks().get(Mark::LockRequest) + env.marks().get(Mark::Tally)
+}
+
+/// What keeps the locks from moving all the time.
+#[derive(Default)]
+struct Restraint {
+    next_tries: BTreeMap<String, Instant>,
+    next_deal: Instant,
+}
+
 impl Spreader {
     pub fn offer(&self, address: String, reader: FrameReader, outbox: Outbox) {
         self.offers.lock().insert(address, (reader, outbox));
@@ -87,11 +103,17 @@ impl Spreader {
         if settings.leader_locks_per_s >= Settings::NEVER {
             return std::future::pending().await;
         }
-        let (mut leases_kept, mut next_tries) = (1, BTreeMap::new());
+        let (mut leases_kept, mut restraint) = (1, Restraint::default());
+        let mut expects_load = self.published.read().state.accounts.open_nodes().next().is_some();
+        if expects_load && settings.leader_locks_per_s > 0 {
+            // Every standby has noticed us by then. A map without some would soon be replaced.
+            env.sleep(settings.leader_timeout).await;
+        }
         loop {
-            self.wait_for_load().await;
+            self.wait_for_load(expects_load).await;
             let began = env.now();
-            let ended = self.spread(&mut next_tries).await;
+            let ended = self.spread(&mut restraint).await;
+            expects_load = ended.is_ok();
             self.workers.assign(Role::Locking, Vec::new);
             if let Err(why) = ended {
                 warn!(event = "lock_server_failed", "the leader grants all locks for a while: {why}");
@@ -104,12 +126,22 @@ impl Spreader {
         }
     }
 
-    async fn wait_for_load(&self) {
-        let (mut busy, most) = (0, self.settings.leader_locks_per_s);
-        while most > 0 && busy < BUSY_SECONDS || self.choose(&[]).is_empty() || !self.is_calm() {
-            let before = self.env.marks().get(Mark::LockRequest);
-            self.env.sleep(if most == 0 { self.settings.heartbeat } else { Duration::from_secs(1) }).await;
-            busy = if self.env.marks().get(Mark::LockRequest) - before > most { busy + 1 } else { 0 };
+    async fn wait_for_load(&self, is_expected: bool) {
+        let Self { env, settings, .. } = self;
+        let (began, most) = (env.now(), settings.leader_locks_per_s);
+        let (mut busy, mut has_lasted) = (0, most == 0);
+        while !has_lasted || self.choose(&[]).is_empty() || !self.is_calm() {
+            let is_eager = most == 0 || is_expected && env.now() - began < 3 * settings.lease;
+            let (step, steps) = if is_eager {
+                (settings.heartbeat, BUSY_HEARTBEATS)
+            } else {
+                (Duration::from_secs(1), BUSY_SECONDS)
+            };
+            let before = requests(env);
+            env.sleep(step).await;
+            busy =
+                if (requests(env) - before) as f64 > most as f64 * step.as_secs_f64() { busy + 1 } else { 0 };
+            has_lasted = most == 0 || busy >= steps;
         }
     }
 
@@ -142,9 +174,9 @@ impl Spreader {
     }
 
     /// One map, from its beginning to its end.
-    async fn spread(&self, next_tries: &mut BTreeMap<String, Instant>) -> Result<(), String> {
+    async fn spread(&self, restraint: &mut Restraint) -> Result<(), String> {
         let Self { env, settings, members, .. } = self;
-        let chosen = self.choose(&[]);
+        let (chosen, next_tries) = (self.choose(&[]), &mut restraint.next_tries);
         let offers = BTreeMap::from_iter(self.offers.lock().extract_if(.., |it, _| chosen.contains(it)));
         self.workers.assign(Role::Locking, || chosen);
         let after = |leases: u32| env.now() + settings.lease * leases;
@@ -182,24 +214,28 @@ impl Spreader {
             biased;
             (why, ..) = select_all(feeds) => Err(why),
             why = members.lock_servers.complaint() => Err(why),
-            () = self.outlived(&map, next_tries) => Ok(()),
+            () = self.outlived(&map, restraint) => Ok(()),
         };
         // The feeds have been dropped, and no batch is sent from here on.
         members.move_locks(None);
         members.lock_servers.replace(Vec::new());
         info!(event = "locks_taken_back", "the leader grants the locks");
         env.mark(Mark::LocksTakenBack);
-        if ended.is_ok() {
-            // Long enough for these servers to offer themselves again, or the next map would have only the newcomer.
-            env.sleep(2 * settings.leader_timeout).await;
+        // Until these servers have offered themselves again, or the next map would have only the newcomer.
+        let (end, are_back) = (env.now() + 2 * settings.leader_timeout, || {
+            map.servers.iter().all(|it| self.offers.lock().contains_key(it))
+        });
+        while ended.is_ok() && env.now() < end && !are_back() {
+            env.sleep(settings.heartbeat / 4).await;
         }
         ended
     }
 
     /// Returns when the load is over or has become lopsided, or there is another standby to be had.
-    async fn outlived(&self, map: &LockMap, next_tries: &BTreeMap<String, Instant>) {
+    async fn outlived(&self, map: &LockMap, restraint: &mut Restraint) {
+        let Restraint { next_tries, next_deal } = restraint;
         let Self { env, settings, members, .. } = self;
-        let (began, mut busy_at, mut before) = (env.now(), env.now(), members.lock_servers.rounds());
+        let (mut busy_at, mut before) = (env.now(), members.lock_servers.rounds());
         let mut lopsided_seconds = 0;
         loop {
             env.sleep(Duration::from_secs(1)).await;
@@ -221,11 +257,14 @@ impl Spreader {
 
             let is_due = |address: &String| next_tries.get(address).is_none_or(|next| env.now() > *next);
             let chosen = self.choose(&map.servers);
+            let must_deal = lopsided_seconds >= BUSY_SECONDS && env.now() >= *next_deal;
             let could_be_better = chosen.len() > map.servers.len()
                 && chosen.iter().any(|it| !map.servers.contains(it) && is_due(it))
-                || lopsided_seconds >= BUSY_SECONDS
-                    && env.now() - began > settings.lease * LEASES_BETWEEN_TRIES;
+                || must_deal;
             if (could_be_better || env.now() - busy_at > LINGER) && self.is_calm() {
+                if must_deal {
+                    *next_deal = env.now() + settings.lease * LEASES_BETWEEN_TRIES;
+                }
                 return;
             }
         }

@@ -272,6 +272,29 @@ fn the_locks_are_spread_by_many_requests_and_come_back_when_those_are_over() {
 }
 
 #[test]
+fn a_new_leader_that_finds_the_load_there_spreads_the_locks_within_three_seconds() {
+    let mut shape = always(6);
+    shape.settings.leader_locks_per_s = 20;
+    play(0..3, shape, async |cluster, nodes: [Client; 2]| {
+        let ino = tagged_file(&nodes[0], "f").await;
+        let write_until = async |mark: Mark| {
+            let (before, began) = (cluster.world.count(mark), cluster.world.elapsed());
+            while cluster.world.count(mark) == before {
+                for node in &nodes {
+                    node.write(ino, 0, "x".into()).await.unwrap();
+                }
+                assert!(cluster.world.elapsed() - began < 20 * SECOND);
+            }
+            cluster.world.elapsed() - began
+        };
+        write_until(Mark::LocksSpread).await;
+        restart(cluster, cluster.leader().await.machine);
+        write_until(Mark::TookLead).await;
+        assert!(write_until(Mark::LocksSpread).await < 5 * SECOND / 2);
+    });
+}
+
+#[test]
 fn busy_directories_that_were_made_together_come_to_be_shared_among_the_servers() {
     let mut shape = always(4);
     (shape.settings.lock_stripe, shape.settings.commit_interval) = (1 << 20, SECOND);
@@ -292,8 +315,8 @@ fn busy_directories_that_were_made_together_come_to_be_shared_among_the_servers(
             }
             cluster.status().await.unwrap().lock_servers.iter().filter(|server| server.requests > 0).count()
         };
-        assert_eq!(working_servers_after(10).await, 1);
-        assert_eq!(working_servers_after(70).await, 3);
+        assert_eq!(working_servers_after(1).await, 1);
+        assert_eq!(working_servers_after(16).await, 3);
     });
 }
 
