@@ -176,7 +176,8 @@ settings! {
     compact_fan_in: u64 = 6,
     /// One compaction merges at most this many chunks. More would not fit a core's cache.
     compact_max_chunks: u64 = 256,
-    /// At most this many compactions of chunks run side by side. Each higher tier has one.
+    /// At most this many compactions of chunks run side by side: twice as many with six servers, thrice with nine.
+    /// Each higher tier has one.
     compact_jobs: u64 = 4,
     /// A compaction publishes its work after this many entries, or eight times as many bytes of
     /// tags. A failover loses no more than that and a second's work. A volume that is nearly full uses the default, since

@@ -111,7 +111,11 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
             || backlog::of_chunks(&published, settings) > 0;
         let budget = compactor.tools.allocator.budget();
         let chunks = affordable(of_tier(catalog, 0), budget);
-        if is_due || budget.is_short() { share_out(chunks, settings) } else { Vec::new() }
+        if is_due || budget.is_short() {
+            share_out(chunks, settings, compactor.tools.workers.count())
+        } else {
+            Vec::new()
+        }
     } else {
         let ready = of_tier(catalog, tier).take_while(|file| !file.is_unfinished());
         let ready = Vec::from_iter(ready.take(most_inputs(settings) as usize));
@@ -134,15 +138,20 @@ fn affordable<'a>(
 }
 
 /// Deals the oldest chunks to as few jobs as will be done soon.
-fn share_out<'a>(chunks: impl Iterator<Item = &'a SortedFile>, settings: &Settings) -> Vec<Job> {
+fn share_out<'a>(
+    chunks: impl Iterator<Item = &'a SortedFile>,
+    settings: &Settings,
+    servers: usize,
+) -> Vec<Job> {
+    let most_jobs = settings.compact_jobs.saturating_mul((servers as u64 / 3).clamp(1, 3));
     let (most, mut entries) = (settings.backlog_entries.div_ceil(2), 0);
     let has_room = |chunk: &&SortedFile| {
         entries += chunk.entries();
         entries - chunk.entries() < most
     };
-    let most_chunks = settings.compact_max_chunks.saturating_mul(settings.compact_jobs);
+    let most_chunks = settings.compact_max_chunks.saturating_mul(most_jobs);
     let chunks: Vec<_> = chunks.take(most_chunks as usize).take_while(has_room).collect();
-    let jobs = (entries.min(most) * settings.compact_jobs / most).max(1);
+    let jobs = (entries.min(most) * most_jobs / most).max(1);
     let each = (chunks.len() as u64).div_ceil(jobs).clamp(1, settings.compact_max_chunks);
     chunks.chunks(each as usize).filter_map(|share| Job::of(share.iter().copied())).collect()
 }

@@ -129,7 +129,7 @@ async fn write(
     let Tools { env, index_volume: volume, .. } = &compactor.tools;
     let end = env.now() + stretch;
     loop {
-        let started = env.now();
+        let (started, is_late) = (env.now(), jobs.len() as u64 > settings.compact_jobs);
         let start = |job: &Job| {
             env.mark(Mark::CompactionBegun);
             let most = compactor.tools.allocator.budget().segment_bytes() / ENTRY_BYTES as u64;
@@ -137,7 +137,7 @@ async fn write(
             let mut slot = if compactor.tools.allocator.is_short() {
                 workers.take_leader()
             } else {
-                workers.take_least_busy(None, false)
+                workers.take_least_busy(None, is_late)
             };
             let job = work::Job::Compact(CompactJob { inputs: job.inputs.clone(), entries });
             async move {

@@ -158,14 +158,22 @@ impl Workers {
         self.roles.lock()[role as usize].clone()
     }
 
-    /// Those with a role, and then the leader too, get a job only if it `is_late` or there is no other server.
+    /// Those with a role, and then the leader too, get a job only if it `is_late` or there is no other server. Lock servers are
+    /// then the ones, if there are any: they have less to do than the leader and those that search.
     fn candidates(&self, is_late: bool) -> Vec<Arc<Worker>> {
         let (all, spared) = (self.all(), self.roles.lock().concat());
         let is_free = |worker: &&Arc<Worker>| {
             !spared.iter().any(|it| worker.helper.is_none() || **it == *worker.address)
         };
         let free = Vec::from_iter(all.iter().filter(is_free).cloned());
-        if free.iter().any(|worker| !is_late || worker.has_room()) { free } else { all }
+        if free.iter().any(|worker| !is_late || worker.has_room()) {
+            return free;
+        }
+        let locking = self.in_role(Role::Locking);
+        let next = Vec::from_iter(
+            all.iter().filter(|worker| locking.iter().any(|it| **it == *worker.address)).cloned(),
+        );
+        if next.is_empty() || free.is_empty() { all } else { [free, next].concat() }
     }
 
     /// The leader first.
