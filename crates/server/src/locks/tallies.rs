@@ -137,7 +137,9 @@ impl Locks {
             }
             let State { table, tallies, connections, .. } = state;
             // Until all have come over, a former server may be answering readers.
-            if table.is_recovering() || !table.has_jointly(holder, dir) {
+            if table.is_recovering() && !own.is_change {
+                return answer(Reply::Done);
+            } else if table.is_recovering() || !table.has_jointly(holder, dir) {
                 return answer(Reply::Busy);
             }
             let now = tallies.tick();
