@@ -210,6 +210,7 @@ pub enum ToServer {
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
     /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    /// [`Reply::Done`] if it may ask again, once all nodes have declared their locks.
     /// If it only tells of a change: [`Reply::Done`], or [`Reply::Busy`] if it must tell again.
     Tally {
         id: u64,

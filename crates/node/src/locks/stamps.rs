@@ -144,17 +144,14 @@ impl Node {
         };
         let asking =
             |txn: &mut Txn| Ok(stored(txn)?.and_then(|it| Some((it, txn.state.sum_of_stamps(dir)?))));
-        let mut tries = 0;
         let (attr, sum) = loop {
-            tries += 1;
             match self.core.transact(Effect::Reads, asking).await? {
                 Some((attr, Sum::Known(sum))) => break (attr, sum),
                 Some((attr, Sum::Asked(answer))) => match self.core.await_tally(answer).await {
                     // It was dropped with its connection.
                     None => continue,
-                    // The locks have just moved, and `stat` would have every writer commit. But in the end it must be,
-                    // since a silent node is fenced only for a request that waits.
-                    Some(Reply::Done) if tries <= 32 => {
+                    // The locks have just moved, and `stat` would have every writer commit.
+                    Some(Reply::Done) => {
                         self.core.env.sleep(self.core.settings.heartbeat / 8).await;
                         continue;
                     }

@@ -225,6 +225,7 @@ impl Locks {
         self.with(|state| {
             if state.table.is_recovering() {
                 state.table.end_recovery();
+                state.tallies.awaits_recovery = false;
                 state.file_locks.end_recovery();
             }
         });

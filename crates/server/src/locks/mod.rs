@@ -264,7 +264,8 @@ impl Locks {
         let State { table, file_locks, tallies, .. } = &*self.state.lock();
         Awaited {
             holders: &(&table.awaited() | &tallies.awaited()) | &file_locks.awaited(table.silent()),
-            undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
+            undeclared: table.is_recovering()
+                && (tallies.awaits_recovery || table.counts().1 + file_locks.waiter_count() > 0),
         }
     }
 

@@ -21,6 +21,8 @@ use super::{Disconnected, Holder, Locks, Request, State};
 
 #[derive(Default)]
 pub struct Tallies {
+    /// A node keeps asking, which counts as a request that waits.
+    pub awaits_recovery: bool,
     by_dir: BTreeMap<Ino, Tally>,
     /// Orders grants, requests and questions.
     clock: u64,
@@ -137,9 +139,10 @@ impl Locks {
             }
             let State { table, tallies, connections, .. } = state;
             // Until all have come over, a former server may be answering readers.
-            if table.is_recovering() && !own.is_change {
-                return answer(Reply::Done);
-            } else if table.is_recovering() || !table.has_jointly(holder, dir) {
+            if table.is_recovering() {
+                tallies.awaits_recovery = true;
+                return answer(if own.is_change { Reply::Busy } else { Reply::Done });
+            } else if !table.has_jointly(holder, dir) {
                 return answer(Reply::Busy);
             }
             let now = tallies.tick();

@@ -190,6 +190,29 @@ fn a_busy_directorys_times_are_added_up_with_no_recall_and_miss_no_change() {
 }
 
 #[test]
+fn a_tally_waits_for_a_node_that_declares_late_and_has_one_fenced_that_never_does() {
+    for pause in [5 * SECOND / 2, LONG] {
+        let settings =
+            Settings { lease: 10 * SECOND, busy_time: LONG, lock_idle_time: LONG, ..small().settings };
+        play(0..3, Shape { settings, ..small() }, async |cluster, nodes: [Client; 6]| {
+            let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+            take_turns(cluster, &nodes, dir, 0).await;
+            take_turns(cluster, &nodes, dir, 1).await;
+            let before = nodes[0].node.stat_busy(dir).await.unwrap();
+            nodes[5].sync().await.unwrap();
+            nodes[5].process.strike(Blow::Pause(pause));
+            cluster.leader().await.strike(Blow::Kill);
+            cluster.world.sleep(SECOND / 2).await;
+            let began = cluster.world.elapsed();
+            assert_eq!(nodes[0].node.stat_busy(dir).await.unwrap(), before);
+            assert!(cluster.world.elapsed() - began < 20 * SECOND);
+            assert!(nodes[0].node.glance(dir).await.unwrap().is_partial(), "the writers were recalled");
+            nodes[5].process.relieve();
+        });
+    }
+}
+
+#[test]
 fn a_directory_that_others_leave_alone_is_read_and_changed_with_no_request() {
     play(0..3, small(), async |cluster, nodes: [Client; 6]| {
         let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
