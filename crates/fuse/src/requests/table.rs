@@ -420,9 +420,9 @@ impl Filesystem for Requests {
             |packet| reply.ioctl(0, &packet));
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let thread = request.pid();
-        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage()).await, |usage| send_usage(reply, usage));
+    fn statfs(&self, request: &Request, file: INodeNo, reply: ReplyStatfs) {
+        let asker @ Asker { thread, .. } = Asker::of(request);
+        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage_at(ino(file), move || asker.caller_or_user())).await, |usage| send_usage(reply, usage));
     }
 
     fn setxattr(

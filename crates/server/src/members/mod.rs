@@ -4,11 +4,15 @@
 //! nothing. An outage that hits everybody doesn't count against it (`outages`). Nor is it fenced while its kernel
 //! may still answer from its cache (`wardens`).
 //!
-//! Then, in this order: it is closed in the journal, which ends its commits; it is fenced
+//! At first a fence only stops its commits. It forfeits the locks that are needed, and may come back (`forfeits`).
+//! It is closed for good only if that won't do, if it has nothing to lose, or if it stays away for too long.
+//!
+//! That goes in this order: it is closed in the journal, which ends its commits; it is fenced
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
 mod away;
+mod forfeits;
 mod knocks;
 mod leases;
 mod lock_servers;
@@ -55,6 +59,8 @@ use crate::view;
 /// A leader that has lost most nodes steps aside after a lease, or this long if that is sooner. Every sync is waiting.
 const LONGEST_DEAFNESS: Duration = Duration::from_secs(15);
 
+const LOCKS_NEEDED: &str = "its lease is over and another node needs its locks";
+
 pub struct Members {
     env: Env,
     settings: Settings,
@@ -70,6 +76,7 @@ pub struct Members {
     countdowns: Countdowns,
     /// A member has been closed.
     closed: Signal,
+    death: tokio::sync::Notify,
 }
 
 /// What [`Members`] is given to work with.
@@ -89,7 +96,7 @@ impl Members {
         Tools { env, settings, volume, published, journal, locks, events }: Tools,
         took_lead: Instant,
     ) -> Self {
-        let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
+        let roster = Mutex::new(Roster::new(&published.read().state, &settings, took_lead));
         let (notices, lock_servers, countdowns, closed) = Default::default();
         let members = Self {
             env,
@@ -105,6 +112,7 @@ impl Members {
             lock_servers,
             countdowns,
             closed,
+            death: Default::default(),
         };
         members.announce_closed();
         members
@@ -150,6 +158,14 @@ impl Members {
         self.published.read().state.accounts.evicted.contains(&who)
     }
 
+    async fn close(&self, accused: Accused, record: Record) {
+        let is_news = !self.published.read().state.forfeiting().contains_key(&accused.who);
+        // Refused only if it has just left by itself.
+        if self.journal.append(record).await.is_ok() && is_news {
+            self.events.note_fence(accused);
+        }
+    }
+
     fn accuse(&self, who: Incarnation, why: &'static str, silence: Duration) -> Accused {
         let name = self.published.read().state.accounts.members.get(&who).map(|member| member.name.clone());
         Accused { who, name: name.unwrap_or_default(), why, silence }
@@ -159,8 +175,9 @@ impl Members {
 enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
     StepAside,
-    /// These are to be fenced, for these reasons and by these records. The flag says whether most nodes are in touch.
-    Close(Vec<(Accused, Record)>, bool),
+    /// These are to be fenced, for these reasons and by these records. One with no record is to forfeit its locks.
+    /// The flag says whether most nodes are in touch.
+    Close(Vec<(Accused, Option<Record>)>, bool),
 }
 
 /// Runs until this leader should step aside. `servers` counts those that it is in touch with, and itself.
@@ -176,9 +193,15 @@ pub async fn watch(
     let mut outages = Outages::new(settings, turns_given() > 0, env.now());
     let mut retelling = Retelling::default();
     let (mut knocks, patience) = (Knocks::new(env.now()), settings.lease.min(LONGEST_DEAFNESS));
+    members.close_inherited_forfeits().await;
     loop {
         let before = env.now();
-        env.sleep(settings.heartbeat).await;
+        // One that has just died may be waiting for its last sizes to be told.
+        let is_new = |seat: &Seat| {
+            !seat.closing && seat.died.is_some_and(|died| before - died < 2 * settings.heartbeat)
+        };
+        let hurries = members.with_roster(|roster| roster.seats.values().any(is_new));
+        let _ = env.timeout(settings.heartbeat / if hurries { 8 } else { 1 }, members.death.notified()).await;
         each_round();
         try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
@@ -217,11 +240,9 @@ pub async fn watch(
                 return Ok(());
             }
             Verdict::Close(silent, in_touch) => {
-                let close = async |(accused, record)| {
-                    // Refused only if it has just left by itself.
-                    if journal.append(record).await.is_ok() {
-                        members.events.note_fence(accused);
-                    }
+                let close = async |(accused, record)| match record {
+                    Some(record) => members.close(accused, record).await,
+                    None => _ = members.begin_forfeit(accused).await,
                 };
                 join_all(silent.into_iter().map(close)).await;
                 if turns > 0 && in_touch {
@@ -247,13 +268,13 @@ fn judge(
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
     }
     let silence = |seat: &Seat| outages.silence(seat.last_heard, now);
-    let is_expired = |seat: &Seat| silence(seat) > with_slack(settings.lease);
+    let is_expired = |seat: &Seat| seat.died.is_some() || silence(seat) > with_slack(settings.lease);
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
-    // An evicted node's silence is our own doing, and no sign that we are cut off.
-    let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who));
+    // The silence of a node that is evicted or dead is no sign that we are cut off.
+    let open = || unclosed().filter(|(who, seat)| !members.has_evicted(**who) && seat.died.is_none());
     let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
         seat.has_spoken() && now - seat.last_heard <= patience / 2
             // Its machine answers, so it isn't we who are cut off.
@@ -261,23 +282,23 @@ fn judge(
     };
     let heard = open().filter(is_heard).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
-    if !is_anyone_missed {
-        return Verdict::Close(Vec::new(), in_touch);
-    }
-    if most_are_silent && may_step_aside {
+    if is_anyone_missed && most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }
 
     let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
     let (mut silent, mut must_move) = (Vec::new(), false);
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let is_needed = seat.undeclared && awaited.undeclared
-            || seat.holder.is_some_and(|holder| awaited.holders.contains(&holder))
-            || members.lock_servers.await_node(*who)
+        let is_among = |holders: &BTreeSet<_>| seat.holder.is_some_and(|holder| holders.contains(&holder));
+        let is_fence_needed = seat.undeclared && awaited.undeclared
+            || is_among(&awaited.file_lockers)
+            || members.lock_servers.await_hello_of(*who)
             || members.notices.awaits_commit_of(*who);
+        let is_needed =
+            is_fence_needed || is_among(&awaited.holders) || members.lock_servers.await_node(*who);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
-        let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
+        let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
         } else if is_untold && silence(seat) <= settings.absence_timeout {
             // Or the next holder could show an end that a later call elsewhere would miss.
@@ -291,12 +312,24 @@ fn judge(
             continue;
         } else if members.has_evicted(*who) {
             "an operator has evicted it"
+        } else if seat.died.is_some() {
+            "its process has ended"
         } else if members.wardens.lingers(*who, seat) {
             continue;
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
         } else if is_needed && is_to_blame {
-            "its lease is over and another node needs its locks"
+            if !is_fence_needed
+                && silence(seat) <= settings.absence_timeout
+                && members.is_worth_keeping(*who, seat)
+            {
+                if members.take_locks(*who, seat) {
+                    seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
+                    silent.push((members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard), None));
+                }
+                continue;
+            }
+            LOCKS_NEEDED
         } else if silence(seat) > settings.absence_timeout {
             "it has been silent for too long"
         } else {
@@ -305,13 +338,13 @@ fn judge(
         };
         seat.closing = true;
         let (who, left) = (*who, settings.absence_timeout.saturating_sub(silence(seat)));
-        let may_have_files = seat.holder.is_some() || seat.undeclared;
+        let may_have_files = (seat.holder.is_some() || seat.undeclared) && seat.died.is_none();
         let record = if may_have_files && !left.is_zero() && !members.has_evicted(who) {
             Record::Away { who, left }
         } else {
             Record::Closed { who, has_orphans: true }
         };
-        silent.push((members.accuse(who, why, now - seat.last_heard), record));
+        silent.push((members.accuse(who, why, now - seat.last_heard), Some(record)));
     }
     if must_move && roster.lock_map.is_some() {
         members.lock_servers.complain("a node lacks a size whose writer has gone".into());
