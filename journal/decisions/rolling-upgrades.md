@@ -24,6 +24,11 @@ Standbys are in no record, so a new leader waits a lease and two of its timeouts
 
 A wrong guess: that any connection shows a living process. A standby's offer to grant locks is silent until it is needed, so one from a machine that lost power could have blocked the upgrade for the leader's whole term. It is no longer counted.
 
+## Tests
+
+The profile `rolling` of the check of the promises ran builds with protocols 16 and 17, whose hellos, news, status and messages with stores all differ. Seed 728157: 63 faults and restarts, and no violation.
+Planted in the simulation, and each caught: older processes are still let in after the upgrade; a member with no connection is taken for new; a node that is joining is overlooked.
+
 ## What it costs
 
 - A release that changes the format other than by a feature, or one that is skipped, still stops everything.

@@ -38,6 +38,10 @@ impl Scrub {
         while passes(&status) <= before {
             std::thread::sleep(config.settings.heartbeat);
             status = ask()?;
+            ensure!(
+                status.scrub.iter().all(|it| it.bytes_per_s > 0),
+                "the new leader has scrubbing turned off"
+            );
         }
         drop(waiting);
         ensure!(status.damage.is_empty(), "the volume is damaged; `shoal status` names the files");

@@ -26,6 +26,11 @@ pub fn explain_refusal(error: io::Error) -> io::Error {
     }
 }
 
+/// Opening anything else could wait for ever, as with a FIFO.
+fn open_directory(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
 pub(super) struct Client {
     dir: File,
     unread: Bytes,
@@ -34,7 +39,7 @@ pub(super) struct Client {
 
 impl Client {
     pub(super) fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
-        Self::ask_at(File::open(mount)?, ask)
+        Self::ask_at(open_directory(mount)?, ask)
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
@@ -138,7 +143,7 @@ pub fn search(
 /// The same for any query. A slow search gives an empty batch now and then.
 pub fn query(mount: &Path, once: Once) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
     // It is opened once, since its path may come to lead elsewhere.
-    let (dir, mut once, mut pass) = (File::open(mount)?, Some(once), Pass::default());
+    let (dir, mut once, mut pass) = (open_directory(mount)?, Some(once), Pass::default());
     Ok(std::iter::from_fn(move || {
         let batch = once.as_mut()?.next(&mut pass, |query, after| pass_at(dir.try_clone()?, query, after));
         once.take_if(|_| batch.is_err());
@@ -148,7 +153,7 @@ pub fn query(mount: &Path, once: Once) -> io::Result<impl Iterator<Item = io::Re
 
 /// A pass through the matches beyond `after`, for [`Once`]. The kernel says who the caller is, and the top is the directory `mount`.
 pub fn query_after(mount: &Path, query: Query, after: Ino) -> io::Result<Batches> {
-    pass_at(File::open(mount)?, query, after)
+    pass_at(open_directory(mount)?, query, after)
 }
 
 fn pass_at(
@@ -168,7 +173,7 @@ fn pass_at(
 
 /// Every path from `mount` to each of these files that the caller can find, in order of inode.
 pub fn paths_of(mount: &Path, inos: impl IntoIterator<Item = Ino>) -> io::Result<Batches> {
-    let (dir, inos) = (File::open(mount)?, Vec::from_iter(BTreeSet::from_iter(inos)));
+    let (dir, inos) = (open_directory(mount)?, Vec::from_iter(BTreeSet::from_iter(inos)));
     let asks = Vec::from_iter(inos.chunks(MAX_PATHS).map(|some| Ask::Paths(some.to_vec())));
     Ok(Box::new(asks.into_iter().flat_map(move |ask| {
         let client = dir.try_clone().and_then(|dir| Client::ask_at(dir, &ask));
@@ -204,11 +209,8 @@ pub fn du(dir: &Path) -> io::Result<shoal_node::ByUser> {
 
 /// Waits for work that has one answer at most.
 fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
-    let dir = rustix::fs::open(dir, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-    Client::ask_at(dir.into(), ask)?
-        .into_answers()
-        .find(|told| !matches!(told, Ok(Told::Working)))
-        .transpose()
+    let dir = open_directory(dir)?;
+    Client::ask_at(dir, ask)?.into_answers().find(|told| !matches!(told, Ok(Told::Working))).transpose()
 }
 
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.

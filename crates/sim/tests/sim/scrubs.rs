@@ -31,7 +31,7 @@ async fn churn(cluster: &Arc<Cluster>, node: &Client, files: &[Ino], is_done: im
 
 #[test]
 fn a_new_leader_goes_on_from_the_cursor_and_keeps_what_was_found() {
-    let shape = Shape { settings: Settings { scrub_bytes_per_s: 64 << 10, ..small().settings }, ..small() };
+    let shape = Shape { settings: Settings { scrub_bytes_per_s: 32 << 10, ..small().settings }, ..small() };
     play(0..3, shape, async |cluster, [node]| {
         sample(cluster, &node, 100).await;
         // A second flip mends them.
