@@ -30,6 +30,7 @@ pub enum Mark {
     LeadRetried,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,
+    LeaderFoundGone,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
     OutageExcused,
     /// A leader has outlasted the longer leases of its predecessors.
@@ -90,6 +91,8 @@ pub enum Mark {
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,
+    LocksForfeited,
+    NodeRestored,
     EvictionBegun,
     DiskOffered,
     DiskAdded,
@@ -135,6 +138,9 @@ pub enum Mark {
     Recounted,
     /// The totals didn't tell how much a directory holds.
     CountedByWalk,
+    QuotaRefused,
+    /// A node took over a directory that a lost one was relabelling.
+    RelabellingAdopted,
     SnapshotMade,
     /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
     SnapshotBytesHeld,
@@ -240,6 +246,10 @@ pub enum Milestone {
     Froze { counter: u64 },
     /// An incarnation is durably closed, and this was its last commit. May be repeated.
     Closed { who: Incarnation, counter: u64 },
+    /// Others may get an incarnation's locks from now on, and this was its last commit.
+    Forfeiting { who: Incarnation, counter: u64 },
+    /// That is over, and it keeps its changes. May be repeated.
+    Restored(Incarnation),
 }
 
 #[derive(Debug)]

@@ -24,7 +24,9 @@ use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::explain_refusal;
-pub use self::client::{changes, counts, du, paths_of, query, query_after, retag, search, status};
+pub use self::client::{
+    change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
+};
 pub use self::conversation::Conversation;
 pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
@@ -59,6 +61,9 @@ enum Ask {
     Du,
     /// See [`hold`].
     Hold,
+    Quotas,
+    /// A user's, or else the directory's.
+    ChangeQuota(Option<u32>, shoal_node::LimitChange),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +99,7 @@ enum Told {
     Changes(Vec<Changed>),
     Amounts(shoal_node::ByUser),
     Held(Box<Snapshot>),
+    Quotas(Vec<shoal_node::ListedQuota>),
 }
 
 impl Told {

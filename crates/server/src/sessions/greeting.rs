@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future;
 use shoal_env::{Mark, Outbox};
-use shoal_format::accounts::Standing;
 use shoal_format::features::Outdated;
+use shoal_format::forfeit::Forfeited;
 use shoal_format::record::Record;
 use shoal_format::release::{Release, speaking};
 use shoal_format::spread::LockMap;
@@ -104,7 +104,9 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
         Hello { purpose: Purpose::Warden(who), .. } => return Ok(Some(Peer::Warden(who))),
         Hello { purpose: Purpose::Locks(_), .. } => return Err(broken("a hello for a lock server")),
         Hello { purpose: Purpose::Order(order), .. } => Greeting::Obeyed(changes::obey(parts, order).await),
-        Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
+        Hello { purpose: Purpose::Resume { who, .. } | Purpose::Retire(who), .. }
+            if parts.members.has_evicted(who) =>
+        {
             Greeting::Evicted
         }
         Hello { purpose: Purpose::Join { name, token, attempt }, .. } => {
@@ -118,20 +120,43 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
             }
         }
         Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
-            let standing =
-                parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
-            if let Some((Standing::Open, _)) = standing {
-                parts.env.mark(Mark::LocksRedeclared);
-                let declared = Declared { locks: &locks, file_locks: &file_locks };
-                return welcome(parts, who, declared, &behind, attempt, outbox).await;
+            let forfeited = parts.members.end_forfeit(who, &locks, attempt).await?;
+            let last = parts.published.read().state.accounts.open(who).map(|it| (it.counter, it.last_commit));
+            match last {
+                Ok(_) if forfeited.is_empty() => {
+                    parts.env.mark(Mark::LocksRedeclared);
+                    let declared = Declared { locks: &locks, file_locks: &file_locks };
+                    return welcome(parts, who, declared, &behind, attempt, outbox).await;
+                }
+                Ok((counter, number)) => Greeting::Forfeited(Forfeited {
+                    locks: forfeited,
+                    counter,
+                    number,
+                    news: parts.backlog.news(),
+                }),
+                Err(_) => fenced(parts, who).await?,
             }
-            // A deposed leader wouldn't know the members that joined after its time.
-            parts.heartbeat.confirm().await;
-            Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
+        }
+        Hello { purpose: Purpose::Retire(who), .. } => {
+            parts.members.let_retire(who).await;
+            fenced(parts, who).await?
         }
     };
     outbox.send(&greeting);
     Ok(None)
+}
+
+async fn fenced(parts: &Parts, who: Incarnation) -> io::Result<Greeting> {
+    let counter = {
+        let accounts = &parts.published.read().state.accounts;
+        if accounts.open(who).is_ok() {
+            return Err(broken("the node isn't closed yet"));
+        }
+        accounts.members.get(&who).map(|member| member.counter)
+    };
+    // A deposed leader wouldn't know the members that joined after its time.
+    parts.heartbeat.confirm().await;
+    Ok(Greeting::Fenced { counter })
 }
 
 /// A peer that has only missed a restart of the store asks the disk who leads, and so learns of it, before it tries again.
@@ -195,7 +220,7 @@ async fn welcome(
     let slot_if_in_time = |roster: &Roster| {
         // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
         let slot = parts.published.read().state.accounts.open(who).map_err(broken)?.slot;
-        if roster.is_too_late(who, attempt) || roster.moves != moves {
+        if roster.is_too_late(who, attempt) || roster.is_forfeiting(who) || roster.moves != moves {
             Err(broken("the hello is too late"))
         } else {
             Ok(slot)
