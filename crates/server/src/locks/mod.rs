@@ -267,7 +267,8 @@ impl Locks {
         Awaited {
             holders: &table.awaited() | &tallies.awaited(),
             file_lockers: file_locks.awaited(table.silent()),
-            undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
+            undeclared: table.is_recovering()
+                && (tallies.awaits_recovery || table.counts().1 + file_locks.waiter_count() > 0),
         }
     }
 
