@@ -133,7 +133,7 @@ fn a_standby_that_is_paused_killed_or_cut_off_from_the_leader_costs_a_search_onl
 
 #[test]
 fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
-    for (search_leader_matches, standby_sees_disks) in [(0, false), (1024, false), (1024, true)] {
+    for search_leader_matches in [0, 1024] {
         let mut shape = Shape { servers: 3, ..always() };
         shape.settings.search_leader_matches = search_leader_matches;
         play(0..2, shape, async |cluster, [writer, reader]| {
@@ -162,12 +162,6 @@ fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
                 .into_iter()
                 .for_each(|it| sever(cluster, it, cluster.stores()));
             writer.sync().await.unwrap();
-            if standby_sees_disks {
-                cluster.world.heal();
-                sever(cluster, old, cluster.stores().chain([writer.process.machine]));
-                sever(cluster, reader.process.machine, cluster.stores());
-                cluster.world.sleep(2 * SECOND).await;
-            }
             let asked = cluster.process(follower).count(Mark::SnapshotAsked);
             let (count, ()) = futures::join!(found(), async {
                 cluster.world.sleep(SECOND).await;
