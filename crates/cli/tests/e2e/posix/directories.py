@@ -118,6 +118,23 @@ def a_busy_directorys_times_change_when_it_does_and_only_then():
     same(times_of("dir"), after)
 
 
+def a_mount_that_keeps_reading_a_busy_directory_misses_no_change():
+    """Such a mount stops asking the server, and so does one that is the only writer."""
+
+    def times(mount):
+        found = os.stat(f"{mount}/dir")
+        return found.st_mtime_ns, found.st_nlink
+
+    os.mkdir(f"{A}/dir"), crowd("dir", 0)
+    last = times(A)
+    for number, maker in enumerate([A] * 20 + M + [B] * 5 + [A, B] * 5):
+        os.mkdir(f"{maker}/dir/sub-{M.index(maker)}-{number:03}")
+        readers = M[: 1 + number % len(M)] if number % 4 == 3 else [maker]
+        (now,) = {times(reader) for reader in readers * 8}
+        assert now[0] > last[0] and now[1] == last[1] + 1, (number, last, now)
+        last = now
+
+
 def a_path_through_a_busy_directory_waits_for_none_of_its_writers():
     """Only a call for its own times does."""
     os.mkdir(f"{A}/dir"), crowd("dir", 0), write(f"{A}/dir/file")

@@ -58,6 +58,7 @@ scenarios! {
         a_listing_goes_on_from_its_offset_on_any_node_and_after_a_restart: "--nodes 3 --servers 1",
         an_offset_whose_name_has_gone_is_exact_or_refused: "--nodes 3 --servers 1",
         a_busy_directorys_times_change_when_it_does_and_only_then: "--nodes 5 --servers 1 --set busy_time=1h",
+        a_mount_that_keeps_reading_a_busy_directory_misses_no_change: "--nodes 5 --servers 1 --set busy_time=1h",
         a_path_through_a_busy_directory_waits_for_none_of_its_writers: "--nodes 5 --servers 1 --set busy_time=1h --set lease=1h --set lock_idle_time=1h",
         a_search_gives_each_path_once_and_each_file_a_path_whatever_is_renamed: "--nodes 2 --servers 1",
     }
