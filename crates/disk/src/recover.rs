@@ -342,6 +342,7 @@ async fn read_checkpoint(
     features::check_release(&features.state(features::RELEASE)?)?;
     features.check_known()?;
     features.state::<Snapshots>(features::SNAPSHOTS)?;
+    features.state::<shoal_format::forfeit::Forfeiting>(features::FORFEITS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)
 }
 

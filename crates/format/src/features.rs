@@ -28,11 +28,13 @@ pub const SCRUB: &str = "scrub";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// A silent node may [forfeit](crate::forfeit) locks.
+pub const FORFEITS: &str = "forfeits";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FORFEITS, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +78,10 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
-        Self([RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
+        Self(
+            [FORFEITS, RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(),
+            totals,
+        )
     }
 
     pub fn totals(&self) -> Option<&Totals> {

@@ -30,6 +30,7 @@ fn a_fenced_node_that_wakes_cannot_write() {
         let ino = half_synced(&sleeper).await;
         sleeper.process.strike(Blow::Pause(LONG));
         assert_eq!(read(&other, ino).await, Ok(Answer::Bytes(version(1))));
+        cluster.world.sleep(cluster.shape.settings.absence_timeout).await;
         // Its space is now somebody else's, and only the disk can tell it so.
         fill(&other, "filler", &version(3)).await;
         sever(cluster, sleeper.process.machine, cluster.servers());
@@ -239,6 +240,8 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             sleeper.sync().await.unwrap();
 
             sleeper.process.strike(Blow::Pause(LONG));
+            // If it woke to the recalls, it would answer them and carry on as the same incarnation.
+            cluster.servers().for_each(|server| cluster.world.reset_between(sleeper.process.machine, server));
             let fail_over = async |is_fenced| {
                 cluster.world.sleep(2 * SECOND).await;
                 if failover == Some(is_fenced) {

@@ -10,6 +10,7 @@ mod changes;
 mod checkpoints;
 mod compaction;
 mod crowds;
+mod deaths;
 mod declarations;
 mod deleting;
 mod failover;
@@ -18,6 +19,7 @@ mod fencing;
 mod filling;
 mod followers;
 mod foresight;
+mod forfeits;
 mod fragments;
 mod freeing;
 mod helpers;
@@ -31,6 +33,7 @@ mod pages;
 mod paths;
 mod programs;
 mod pruning;
+mod quotas;
 mod returning_blocks;
 mod rings;
 mod scrubs;
@@ -57,7 +60,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::state::State;
 use shoal_format::status::Status;
 use shoal_format::{Ino, Settings, Tag};
-use shoal_node::{Error, FileType};
+use shoal_node::{Error, Family, FileLock, FileType, LockOwner};
 use shoal_sim::model::Blob;
 use shoal_sim::{Batch, Blow, Client, Cluster, Machine, Outcome, Physics, Shape};
 use shoal_store::{Medium, Memory};
@@ -132,6 +135,16 @@ fn hashed(number: u64) -> String {
 
 fn tag(text: &str) -> Tag {
     Tag::parse(text.as_bytes()).unwrap()
+}
+
+/// A silent node that holds one is closed for whoever wants it.
+fn flock(ino: Ino, id: u64) -> FileLock {
+    FileLock {
+        owner: LockOwner { ino, family: Family::Flock, id },
+        bytes: 0..u64::MAX,
+        exclusive: true,
+        pid: 1,
+    }
 }
 
 /// A file in the root that holds its own name, and has the tag `a=x`.
