@@ -1,5 +1,7 @@
 # Adding up a busy directory's stamps
 
+Mounts now [tell of their changes, and watch](telling-and-watching-stamps.md).
+
 ## The problem
 
 [The fix of N5](../bugs/N5-times-of-a-busy-directory.md) made a busy directory's times exact, and left two faults. A `stat` of the directory recalled every writer, so programs that call `makedirs` before each file fell from 9,000 files a second to 200.

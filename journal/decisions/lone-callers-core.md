@@ -1,6 +1,6 @@
 # Serving a lone caller on its own core: built, and parked
 
-**It is not in the product.** The code is `941a80cc`, with the trial `lone-caller-that-turns-hog`. The target of 12 µs a request is missed.
+**It is not in the product.** The code is `941a80cc`, with the trial `lone-caller-that-turns-hog`. The target of 12 µs a request is missed. [Steering callers](steering-callers.md) came later.
 
 ## The problem
 
