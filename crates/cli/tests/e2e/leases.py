@@ -206,6 +206,18 @@ def busy_node_cut_off():
     assert events("node_restored") == 1
 
 
+def most_nodes_paused():
+    sh("shoal up --dir D --nodes 3 --servers 3 --set lock_idle_time=1h")
+    sh("echo old > D/mnt/1/file && sync D/mnt/1/file")
+    paused = " ".join(str(processes()[name]["pid"]) for name in ["node-1", "node-2"])
+    sh(f"kill -STOP {paused}")
+    try:
+        assert sh("timeout -s KILL 60 cat D/mnt/0/file") == "old\n"
+    finally:
+        sh(f"kill -CONT {paused}")
+    assert events("stepped_aside") <= 1
+
+
 sh("ip link set lo up")
 try:
     globals()[sys.argv[1]]()

@@ -40,3 +40,8 @@ fn a_leader_that_is_cut_off_from_its_second_store_is_replaced() {
 fn a_busy_node_that_is_cut_off_keeps_its_mount_its_changes_and_its_file_lock() {
     trial("busy_node_cut_off");
 }
+
+#[test]
+fn leaders_take_no_turns_while_most_nodes_are_paused() {
+    trial("most_nodes_paused");
+}

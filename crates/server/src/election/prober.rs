@@ -15,6 +15,7 @@ use shoal_format::Settings;
 
 /// A machine that has stood still once is expected to do so again for this long.
 const MEMORY: Duration = Duration::from_secs(3600);
+const STRAIN: Duration = Duration::from_secs(30);
 /// While a beat is late, we look so often in a `leader_timeout`. The counts below are of such looks, and not of time, so
 /// that a pause of ours or of the disk isn't held against the leader.
 const LOOKS: u32 = 32;
@@ -31,8 +32,12 @@ pub struct Prober {
     /// As last seen, and for how long we have slept since it changed.
     lead: Lead,
     still: Duration,
+    /// A new leader is slow to begin beating.
+    term_seen: Instant,
     /// It was beating far more often than it must.
     is_busy: bool,
+    /// A leader that has lately missed a beat may be overloaded, its network included. Its silence then proves nothing.
+    strained_until: Instant,
     probe: Option<Probe>,
     /// This leader accepted the probe before that one. A firewall between servers looks like a death.
     was_reached: bool,
@@ -50,8 +55,21 @@ struct Probe {
 impl Prober {
     pub fn new(env: &Env, settings: &Settings) -> Self {
         let (timeout, interval) = (settings.leader_timeout, settings.heartbeat / 2);
-        let (lead, still, is_busy, probe, was_reached, longest_stall) = Default::default();
-        Self { env: env.clone(), timeout, interval, lead, still, is_busy, probe, was_reached, longest_stall }
+        let (lead, still, term_seen, is_busy, strained_until, probe, was_reached, longest_stall) =
+            Default::default();
+        Self {
+            env: env.clone(),
+            timeout,
+            interval,
+            lead,
+            still,
+            term_seen,
+            is_busy,
+            strained_until,
+            probe,
+            was_reached,
+            longest_stall,
+        }
     }
 
     /// Passes the time between two looks at all disks. Gives the lead as last seen if that leader seems to have gone.
@@ -84,7 +102,9 @@ impl Prober {
         let beats = self.lead.beat.saturating_sub(before.beat).min(LOOKS.into()) as u32;
         self.is_busy = self.interval * beats > still * 3 / 2;
         if self.lead.term != before.term {
-            (self.probe, self.was_reached) = (None, false);
+            (self.probe, self.was_reached, self.term_seen) = (None, false, self.env.now());
+        } else if still > self.interval * 2 && self.env.now() - self.term_seen > 2 * self.timeout {
+            self.strained_until = self.env.now() + STRAIN;
         }
         if let Some(probe) = &self.probe {
             self.was_reached = probe.is_accepted.get() == Some(&true);
@@ -109,9 +129,10 @@ impl Prober {
         }
         let look = self.timeout / LOOKS;
         let yielding = if self.is_busy && !has_copy { look * YIELDING_LOOKS } else { Duration::ZERO };
+        let is_strained = self.env.now() < self.strained_until;
         let patience = (look * SILENT_LOOKS).max(2 * self.longest_stall.lock().0);
         self.still > self.interval + yielding
-            && (is_refused || look.min(self.interval) * looks >= patience + yielding)
+            && (is_refused || !is_strained && look.min(self.interval) * looks >= patience + yielding)
     }
 
     /// It goes on if we take the lead meanwhile, so that we learn from a wrong guess.

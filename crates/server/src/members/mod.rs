@@ -273,15 +273,18 @@ fn judge(
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
-    // The silence of a node that is evicted or dead is no sign that we are cut off.
-    let open = || unclosed().filter(|(who, seat)| !members.has_evicted(**who) && seat.died.is_none());
-    let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
-        seat.has_spoken() && now - seat.last_heard <= patience / 2
-            // Its machine answers, so it isn't we who are cut off.
-            || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
+    // The silence of a node that is evicted, dead or fenced is no sign that we are cut off.
+    let counts = |(who, seat): &(&Incarnation, &Seat)| {
+        !members.has_evicted(**who) && seat.died.is_none() && !roster.is_forfeiting(**who)
     };
-    let heard = open().filter(is_heard).count();
-    let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
+    let open = || unclosed().filter(counts);
+    let is_heard = |seat: &Seat| seat.has_spoken() && now - seat.last_heard <= patience / 2;
+    // If its machine answers, it isn't we who are cut off. But that passes, so it must not start the turns over.
+    let may_be_reached = |(who, seat): &(&Incarnation, &Seat)| {
+        is_heard(seat) || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
+    };
+    let most_are_silent = 2 * open().filter(may_be_reached).count() < open().count();
+    let in_touch = 2 * open().filter(|(_, seat)| is_heard(seat)).count() > open().count();
     if is_anyone_missed && most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }

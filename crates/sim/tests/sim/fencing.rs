@@ -215,6 +215,10 @@ fn a_node_that_is_fenced_with_only_chores_uncommitted_joins_again() {
 /// Files with no name: one that never had any, and those unlinked by the sleeper, by another before the pause, and during it.
 #[test]
 fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
+    [Mark::NodeRestored, Mark::Rejoined].into_iter().for_each(keeps_open_files);
+}
+
+fn keeps_open_files(way_back: Mark) {
     // The leader may die before the fence, or after it.
     let failovers = [None, Some(false), Some(true)];
     for (comes_back, failover) in
@@ -240,8 +244,10 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             sleeper.sync().await.unwrap();
 
             sleeper.process.strike(Blow::Pause(LONG));
-            // If it woke to the recalls, it would answer them and carry on as the same incarnation.
-            cluster.servers().for_each(|server| cluster.world.reset_between(sleeper.process.machine, server));
+            // If it wakes to the recalls, it answers them and carries on as the same incarnation.
+            for server in cluster.servers().filter(|_| way_back == Mark::Rejoined) {
+                cluster.world.reset_between(sleeper.process.machine, server);
+            }
             let fail_over = async |is_fenced| {
                 cluster.world.sleep(2 * SECOND).await;
                 if failover == Some(is_fenced) {
@@ -257,7 +263,7 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
                 sleeper.process.relieve();
                 // Beyond `absence_timeout`, after which only its own hold keeps them.
                 cluster.world.sleep(40 * SECOND).await;
-                assert_eq!(sleeper.process.count(Mark::Rejoined), 1);
+                assert_eq!(cluster.world.count(failover.map_or(way_back, |_| Mark::Rejoined)), 1);
                 for ino in files {
                     assert_eq!(read(&sleeper, ino).await, Ok(Answer::Bytes(version(1))));
                 }
