@@ -15,7 +15,7 @@ use super::*;
 #[test]
 fn seeds_with_snapshots_keep_every_promise() {
     use Mark::*;
-    let batch = pass(SNAPSHOT_SEEDS.start..SNAPSHOT_SEEDS.start + 120, run);
+    let batch = pass(SNAPSHOT_SEEDS.start..SNAPSHOT_SEEDS.start + 260, run);
     let of_space =
         [SnapshotBytesHeld, SnapshotBytesHandedDown, SnapshotBytesReleased, BytesReused, VolumeFull];
     for mark in of_space.into_iter().chain([SnapshotMade, ChangesLost]) {
