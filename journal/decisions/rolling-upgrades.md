@@ -26,7 +26,8 @@ A wrong guess: that any connection shows a living process. A standby's offer to 
 
 ## Tests
 
-The profile `rolling` of the check of the promises ran builds with protocols 16 and 17, whose hellos, news, status and messages with stores all differ. Seed 728157: 63 faults and restarts, and no violation.
+The profile `rolling` of the check of the promises ran builds with protocols 16 and 17, whose hellos, news, status and messages with stores all differ. Seeds 728157 and 263958: 63 and 71 faults and restarts, and no violation.
+By hand, 84bff8a7 found its volume clean after this release had written to it. After the upgrade it called the volume damaged, since it can't decode `Upgraded`. A `FeatureOn` now comes first.
 Planted in the simulation, and each caught: older processes are still let in after the upgrade; a member with no connection is taken for new; a node that is joining is overlooked.
 
 ## What it costs

@@ -99,7 +99,9 @@ impl Features {
         let features =
             Self::of_new_volume().0.into_keys().filter(is_due).map(|name| Record::FeatureOn { name });
         let release = (self.release().protocol < to.protocol).then_some(Record::Upgraded(to));
-        release.into_iter().chain(features).collect()
+        // A program from before that record would take it for damage, but refuses this one by name.
+        let first = (!self.has(RELEASE)).then(|| Record::FeatureOn { name: RELEASE.into() });
+        first.into_iter().chain(release).chain(features).collect()
     }
 
     /// See [`RELEASE`]. Its protocol is 0 if the volume is from before that.
@@ -147,5 +149,18 @@ impl Features {
 
     pub fn check_known(&self) -> Result<(), UnknownFeature> {
         self.0.keys().try_for_each(|name| check_known(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_begins_with_a_record_that_every_reader_of_the_format_can_decode() {
+        let records = Features::default().upgrade(Release::ours());
+        assert!(
+            matches!(&records[..2], [Record::FeatureOn { name }, Record::Upgraded(_)] if name == RELEASE)
+        );
     }
 }
