@@ -94,6 +94,11 @@ def a_user_is_limited_and_sees_only_what_it_may():
     with user(1000):
         write(f"{A}/open/again")
     same(listed()[1001], (2, 2))
+    # A file with two names leaves a tree with the name that it has there.
+    os.link(f"{A}/gift", f"{A}/shut/link")
+    same(listed()["shut"], (1, 2))
+    os.unlink(f"{B}/shut/link")
+    same(listed()["shut"], (0, 0))
     refused(1, "only root", "quota", "rm", "--user", "1000", B, **as_user(1000))
     refused(1, "only root", "quota", "set", "--tree", "open", "--files", "none", B, **as_user(1000))
     refused(2, "no such user", "quota", "rm", "--user", "nobody at all", B)
