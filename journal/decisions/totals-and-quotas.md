@@ -29,7 +29,9 @@ So `File::store` counts, from the inode that it has decoded anyway. Builds with 
 | **A label, and a mark on each directory whose children may lag** | Chosen. Setting a quota, removing one and moving a directory are one mechanism. The marks are in the totals, so a dead node's work is adopted |
 
 It costs this: a directory of any size can be moved into a tree that isn't full yet, and one that is moved out counts there until it has been relabelled.
-A file with names in two trees counts in one, and is flagged. While any such file counts outside a tree, that tree's `du` scans, since it must equal `find`.
+
+At first a file with names in two trees stayed in the tree where it was made. An independent check then filled a tight tree by links from a roomy one. Now such a file goes into the innermost, which charges
+all the trees around that, and a link between trees that lie side by side gives `EXDEV`. Where a directory's move brings that about, the tightest is charged. The file is flagged. While any such file counts outside a tree, that tree's `du` scans, since it must equal `find`.
 
 ## Refusing
 
@@ -49,11 +51,26 @@ A cursor would let it resume, but every node would have to split its sums at tha
 
 ## Measured
 
-`bench/quotas.py`, with a million files that the previous release had made, a `dev` build, and the whole cluster on three cores of a crowded machine. One run.
+`bench/quotas.py`, with a million files that the previous release had made, a `dev` build, and the whole cluster on three cores of a crowded machine. One run; a second gave 666,000 against 4,700 for the scan.
 
 | | Aim | Seen |
 |---|---|---|
 | `du` of the volume; of a tree | 100 ms | 10 and 12 ms, worst 19 |
 | `du` by a scan, cold | 50 times GNU `du` | 609,000 inodes a second against 6,400: 95 times |
 | From `shoal upgrade` to exact totals | | 6.1 s, which includes the command's wait for standbys |
-| A quota on all of it, one directory at a time | | 56,000 inodes a second |
+| A quota on all of it | | 56,000 inodes a second |
+
+Relabelling 16 directories at once gave 57,000, and so nothing here, where they hold hundreds of files and the processors are the limit. It is kept for small directories on a slow network, which is unmeasured.
+
+**The main job** by library, in a profile of two nodes on the same build: `File::store`, which has the counting, takes 0.05% of the processor time.
+With a quota on the user and one on the root, `check_quotas`, `add_own` and `Footprint::change` take 0.19%. That misses whatever was inlined elsewhere. The two builds have not been timed against each other.
+
+## Planted bugs
+
+| Left out | Noticed by |
+|---|---|
+| Labelling at a rename | The checker, in 24 of the simulation's 100 seeds with quotas |
+| The commits before a first refusal; adopting a dead node's marks; the commit when a quota is used up | The simulation's scenarios |
+| Subtracting what commits had added, in the upgrade | `hostile/totals` |
+| Ending rings' leases | The test under `shoal run` |
+| Labelling when one of two names goes | **None of those seeds.** A step in a test of real mounts was added for it |

@@ -67,7 +67,7 @@ pub struct Limits {
     #[arg(long, value_name = "N", value_parser = |text: &str| limit(text, text.parse().ok(), "a whole number"))]
     files: Option<Limit>,
     /// The most that their sizes add up to, such as 500G, or `none`. Without this, any such limit stays
-    #[arg(long, value_name = "SIZE", value_parser = |text: &str| limit(text, parse_size(text), "a size such as 500G"))]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| limit(text, parse_size(text).filter(|size| *size < u64::MAX), "a size such as 500G"))]
     bytes: Option<Limit>,
 }
 

@@ -59,6 +59,8 @@ pub enum Error {
     Snapshot(#[from] Problem),
     #[error(transparent)]
     Quota(#[from] quota::Problem),
+    #[error("the file has a name under another quota")]
+    OtherTree,
     #[error("no space is left; delete something")]
     NoSpace,
     #[error("the volume is read-only until a disk is added")]
@@ -172,6 +174,7 @@ impl Error {
                 quota::Problem::NoTotals => libc::EOPNOTSUPP,
                 quota::Problem::Uncounted => libc::EAGAIN,
             },
+            Error::OtherTree => libc::EXDEV,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks | Error::LockInDoubt => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,

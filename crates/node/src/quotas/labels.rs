@@ -1,10 +1,14 @@
 //! Keeps an inode's [label](shoal_format::quota) true as its names change.
 
+use std::collections::BTreeSet;
+
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::quota::Relabelling;
+use shoal_format::quota::{Relabelling, Subject, trees_around};
 use shoal_format::{Ino, Kind};
 
+use super::Liability;
+use crate::Error;
 use crate::fs::File;
 use crate::state::State;
 use crate::txn::{Step, Txn};
@@ -47,21 +51,44 @@ impl File {
         }
     }
 
-    /// It stays in its tree if it keeps a name there, and is in the root's only if it has none in any other.
+    /// It goes into the innermost of its names' trees, and so counts towards them all. Of trees that lie side by side it
+    /// can count only towards the tightest, so no program may give it a name in a second.
     fn label_by_names(&mut self, txn: &mut Txn, gained: Option<Ino>, lost: Option<Ino>) -> Step<()> {
         let mut dirs = vec![self.parent];
         for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), LINKS_READ)? {
             dirs.push(link.as_link()?.0);
         }
         let has_more = dirs.len() < self.nlink as usize;
+        let mut tree_of = |dir: Ino| Ok(File::load_dir(txn, dir, Intent::Pass)?.label.tree);
+        let mut trees = dirs.iter().copied().map(&mut tree_of).collect::<Step<Vec<_>>>()?;
+        let gained = gained.map(tree_of).transpose()?;
+        let new = gained.filter(|tree| !trees.contains(tree));
         if let Some(place) = dirs.iter().position(|dir| Some(*dir) == lost) {
-            dirs.remove(place);
+            trees.remove(place);
         }
-        let trees =
-            gained.into_iter().chain(dirs).map(|dir| Ok(File::load_dir(txn, dir, Intent::Pass)?.label.tree));
-        let trees = trees.collect::<Step<Vec<_>>>()?;
-        let best = trees.iter().min_by_key(|tree| (**tree == Ino::ROOT, **tree != self.label.tree));
-        self.label.tree = *best.expect("it is left with a name");
+        trees.extend(gained);
+
+        let table = &txn.state.quotas.table;
+        let quota = |tree: Ino| table.all.get(&Subject::Tree(tree));
+        let mut innermost = BTreeSet::from_iter(trees.iter().copied());
+        for tree in &trees {
+            let around = trees_around(*tree, |tree| Some(quota(tree)?.outer));
+            // Of two that seem to be around each other, one must stay.
+            if innermost.contains(tree) {
+                innermost.retain(|other| !around[1..].contains(other));
+            }
+        }
+        // A tree that is filling, or that we haven't heard of, may yet turn out to hold all the names.
+        let are_settled = innermost.iter().all(|tree| quota(*tree).is_some_and(|it| !it.is_filling));
+        let escapes = innermost.len() > 1 && new.is_some_and(|tree| innermost.contains(&tree));
+        if escapes && are_settled && txn.liability == Liability::Settled {
+            return Err(Error::OtherTree.into());
+        }
+        let limits = |tree| {
+            quota(tree).map(|it| [it.limits.bytes, it.limits.files].map(|most| most.unwrap_or(u64::MAX)))
+        };
+        self.label.tree =
+            innermost.into_iter().min_by_key(|tree| limits(*tree)).expect("it is left with a name");
         self.label.straddles = has_more || trees.iter().any(|tree| *tree != trees[0]);
         Ok(())
     }

@@ -48,6 +48,7 @@ pub struct Model {
     pub tree: Tree,
     /// Whether the workload takes so much that the volume may be full.
     pub may_be_full: bool,
+    pub has_quotas: bool,
     /// Those that an operator has ordered out.
     pub evicted: BTreeSet<Incarnation>,
     /// Every file that was ever made, even if that was then lost, and by whom.
@@ -197,6 +198,9 @@ impl Model {
         let got = match outcome {
             Ok(got) => got,
             Err(Error::NoSpace) if self.may_be_full && op.is_change() => return Ok(()),
+            Err(Error::OtherTree) if self.has_quotas && matches!(op, Op::Link { .. } | Op::Rename { .. }) => {
+                return Ok(());
+            }
             Err(Error::Invalid(_)) if errors.contains(&tree::INVALID) => return Ok(()),
             Err(error) if errors.contains(error) => return Ok(()),
             Err(error) => {

@@ -17,6 +17,7 @@ fn files(most: u64) -> LimitChange {
 
 /// Makes and removes quotas that are never reached, through a node that faults strike too.
 async fn operate(cluster: &Arc<Cluster>, until: Duration) {
+    cluster.judge.model.lock().has_quotas = true;
     while cluster.world.elapsed() < until {
         let Some(Client { node, process, judge, .. }) = cluster.join(97).await else { continue };
         let shift = async move {

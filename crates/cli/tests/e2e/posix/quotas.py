@@ -97,6 +97,12 @@ def a_user_is_limited_and_sees_only_what_it_may():
     # A file with two names leaves a tree with the name that it has there.
     os.link(f"{A}/gift", f"{A}/shut/link")
     same(listed()["shut"], (1, 2))
+    for deed in os.link, os.rename:
+        with fails("EXDEV"):
+            deed(f"{A}/gift", f"{A}/open/link")
+    os.rename(f"{A}/gift", f"{A}/shut/inner/gift")
+    same((listed()["shut"], listed()["shut/inner"]), ((1, 2), (1, 2)))
+    os.rename(f"{A}/shut/inner/gift", f"{A}/gift")
     os.unlink(f"{B}/shut/link")
     same(listed()["shut"], (0, 0))
     refused(1, "only root", "quota", "rm", "--user", "1000", B, **as_user(1000))
