@@ -150,6 +150,11 @@ impl Node {
                 Some((attr, Sum::Asked(answer))) => match self.core.await_tally(answer).await {
                     // It was dropped with its connection.
                     None => continue,
+                    // The locks have just moved, and `stat` would have every writer commit.
+                    Some(Reply::Done) => {
+                        self.core.env.sleep(self.core.settings.heartbeat / 8).await;
+                        continue;
+                    }
                     // Otherwise they may be those of a later inode.
                     Some(Reply::Stamps(sum))
                         if self.core.transact(Effect::Reads, stored).await?.as_ref() == Some(&attr) =>
