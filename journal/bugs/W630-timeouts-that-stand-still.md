@@ -36,3 +36,4 @@ One notification for each new inode. A create in a committed directory takes two
 ## Tests
 
 `the_kernel_keeps_no_attributes_that_another_node_could_change` stops the node after a commit, and requires that the kernel ask. The other tests in `loans.py` now use new directories, since no others are lent.
+`e2e/requests.rs` now allows a create 11.5 requests, not 10.5, and `tar` 14, not 13. The former limits held only until a commit.

@@ -2,12 +2,12 @@
 
 use crate::harness::Scratch;
 
-const MOST: [(&str, f64); 5] = [("create", 10.5), ("stat", 13.5), ("ls", 9.5), ("read", 9.5), ("tar", 13.0)];
+/// For directories that have been committed, and so are no longer lent.
+const MOST: [(&str, f64); 5] = [("create", 11.5), ("stat", 13.5), ("ls", 9.5), ("read", 9.5), ("tar", 14.0)];
 
 #[test]
 fn everyday_jobs_take_no_more_requests_than_they_need() {
-    // A directory is lent only until its first commit.
-    let cluster = Scratch::up("--nodes 1 --servers 1 --set commit_interval=1h");
+    let cluster = Scratch::up("--nodes 1 --servers 1");
     let table = cluster.ok(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/count-requests.py D/mnt/0 400"));
     print!("{table}");
     for (job, most) in MOST {

@@ -87,7 +87,7 @@ def the_kernel_keeps_no_attributes_that_another_node_could_change():
         os.setxattr(f"/proc/self/fd/{ours}", "user.note", b"1")
         os.fsync(top), [os.fstat(ours) for _ in range(uses)], pause(node)
         asker = Child(os.access, f"/proc/{os.getpid()}/fd/{ours}", os.R_OK)
-        eventually(lambda: not asker.is_running() or b"fuse_do_getattr" in read(f"/proc/{asker.pid}/stack"))
+        eventually(lambda asker=asker: not asker.is_running() or b"fuse_do_getattr" in read(f"/proc/{asker.pid}/stack"))
         has_asked = asker.is_running()
         os.kill(node, signal.SIGCONT), asker.result()
         assert has_asked, (make, uses)
