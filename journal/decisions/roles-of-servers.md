@@ -38,6 +38,8 @@ On 87 separate machines, with 11 servers and several other changes, 240 mounts m
 | Shared files stalled 1.3 s at each move | By reading: a tally during a move fell back on recalling every writer | It asks again. That counts as a waiting request, so a silent node is still fenced |
 | Chunks piled up with 1,000 nodes | A round took at most 1,024, about a second's worth | Twice as many with six servers, thrice with nine |
 
+With 12 mounts and 7 servers on one machine, a new leader spread the locks after 1.5 s, against 3.0 before. The other gains have not been timed here.
+
 ## Changes to old files
 
 On a volume of 12 million files, a change by mount costs 1.04 requests, 0.12 recalls and 0.5 releases. By library it is 1.03 requests and 0.03 recalls.

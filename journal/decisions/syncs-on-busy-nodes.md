@@ -34,3 +34,7 @@ more (`node/beats.rs`). A node under pressure, or with less than three quarters 
 
 With 40 nodes that each sync once a second, at `--network rtt=2ms`, the leader's packets with each, in and out, fell from 20.5 a second to 12.5. The target is 8.
 The first figure is the same build with `lease=2900ms`. Both are single runs of 30 s.
+
+With the quicker failover it is 11.0. But a node now asks the disk who leads after 1.25 `heartbeat`s of silence, which a quiet one reaches between two heartbeats.
+So the first store's packets with each rose from 11.3 a second to 16.5. Counting silence only while a call is unanswered would save those, and make a quiet
+node slower to notice a paused leader. That wasn't tried.
