@@ -44,5 +44,5 @@ These verdicts are by reading.
 | `hostile/{versions,strangers,searchers,upgrades}`, `releases`, `list_by_ring.py` | As strict, in the new protocols. The last still proves that it finds names where it may |
 | `copy-that-format-8-served`, `copy-that-an-earlier-build-mounted` | As strict, with the flag that such a copy now needs |
 | `hostile/nonsense` | **Slightly narrower:** the version has moved to the handshake, whose frames it doesn't mutate |
-| `e2e/requests` | No fault test, but **narrower:** it no longer limits a create in a committed directory, which takes two more requests |
+| `e2e/requests` | No fault test, but **looser**, for the cost of W630's fix: its limits for create and tar were raised, and it runs with no commits by the clock |
 | `volumes/make` (6c004c5d, T630) | As strict. It only adds set-up, and the test still demands stamps |
