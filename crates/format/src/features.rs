@@ -28,11 +28,13 @@ pub const SCRUB: &str = "scrub";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// A silent node may [forfeit](crate::forfeit) locks.
+pub const FORFEITS: &str = "forfeits";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FORFEITS, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +78,10 @@ pub fn check_known(name: &str) -> Result<(), UnknownFeature> {
 impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
-        Self([RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(), totals)
+        Self(
+            [FORFEITS, RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(),
+            totals,
+        )
     }
 
     pub fn totals(&self) -> Option<&Totals> {
@@ -94,7 +99,9 @@ impl Features {
         let features =
             Self::of_new_volume().0.into_keys().filter(is_due).map(|name| Record::FeatureOn { name });
         let release = (self.release().protocol < to.protocol).then_some(Record::Upgraded(to));
-        release.into_iter().chain(features).collect()
+        // A program from before that record would take it for damage, but refuses this one by name.
+        let first = (!self.has(RELEASE)).then(|| Record::FeatureOn { name: RELEASE.into() });
+        first.into_iter().chain(release).chain(features).collect()
     }
 
     /// See [`RELEASE`]. Its protocol is 0 if the volume is from before that.
@@ -142,5 +149,18 @@ impl Features {
 
     pub fn check_known(&self) -> Result<(), UnknownFeature> {
         self.0.keys().try_for_each(|name| check_known(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_begins_with_a_record_that_every_reader_of_the_format_can_decode() {
+        let records = Features::default().upgrade(Release::ours());
+        assert!(
+            matches!(&records[..2], [Record::FeatureOn { name }, Record::Upgraded(_)] if name == RELEASE)
+        );
     }
 }

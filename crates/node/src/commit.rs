@@ -151,7 +151,9 @@ impl State {
     }
 
     pub fn finish_commit(&mut self) {
+        let sums = self.items.frozen.as_ref().map(|changes| changes.sums.clone());
         self.items.thaw();
+        self.note_committed(self.link.lock_servers.committed, sums.unwrap_or_default());
         // Or a change that crossed the news of damage would be cached, and invite more.
         self.main.unreadable().for_each(|keys| self.items.forget(keys));
         self.commits.done = self.commits.frozen;
@@ -207,11 +209,12 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     coarsen(&mut touches, life.touches_bytes(), &main);
     let copies = core.search_connections.copies();
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight).copying_to(copies.clone());
-    let mut writes = Writes::new(volume);
+    let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
     core.search_connections.hand_over(copies, run.as_deref());
     meanwhile_send(core, &life, writes.flush()).await?;
+    core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
     debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, FrameReader, Mark, Outbox, Signal};
 use shoal_format::accounts::{Accounts, Standing};
+use shoal_format::forfeit::Declaration;
 use shoal_format::key::range;
 use shoal_format::record::Record;
 use shoal_format::spread::{LockMap, Round};
 use shoal_format::status::LockServerStatus;
 use shoal_format::wire::{Call, LocksHello, Reply, ToNode, ToServer};
-use shoal_format::{Incarnation, Ino, Settings};
+use shoal_format::{Incarnation, Ino, KeyRange, Settings};
 use tracing::{debug, error};
 
 use crate::locks::{Declared, Holder, Locks, Request, broken, serve_connection};
@@ -76,7 +77,7 @@ impl LockServer {
             seats: Mutex::new(Seats { taken: BTreeMap::new(), undeclared }),
             rounds: AtomicU64::new(0),
             reported: Signal::default(),
-            earlier_requests: env.marks().get(Mark::LockRequest),
+            earlier_requests: super::requests(env),
         }
     }
 
@@ -103,6 +104,27 @@ impl LockServer {
         }
     }
 
+    /// No hello of its is taken meanwhile. A copy that has the forfeit has all its commits.
+    pub(super) fn take_from(&self, who: Incarnation) {
+        let is_forfeiting = self.published.read().state.forfeiting().contains_key(&who);
+        if let Some((holder, attempt)) = self.seats.lock().taken.get_mut(&who).filter(|_| is_forfeiting) {
+            *attempt = u64::MAX;
+            self.locks.hang_up(*holder);
+            self.locks.take_from(*holder);
+        }
+    }
+
+    /// Any later hello comes after the leader has welcomed the node again.
+    pub(super) fn stop_taking(&self, declaration: &Declaration) -> Vec<(KeyRange, bool)> {
+        let taken = self.seats.lock().taken.get_mut(&declaration.who).map(|(holder, attempt)| {
+            if *attempt == u64::MAX {
+                *attempt = declaration.attempt;
+            }
+            self.locks.stop_taking_from(*holder)
+        });
+        taken.unwrap_or_default().among(&declaration.locks)
+    }
+
     /// Those that may have `ino` open.
     pub(super) fn openers(&self, ino: Ino) -> Vec<Incarnation> {
         let seats = self.seats.lock();
@@ -127,7 +149,7 @@ impl LockServer {
         let status = LockServerStatus {
             address: self.map.servers[self.place].clone(),
             recovering: report.is_recovering,
-            requests: self.env.marks().get(Mark::LockRequest) - self.earlier_requests,
+            requests: super::requests(&self.env) - self.earlier_requests,
             locked_ranges: report.ranges as u64,
             lock_waiters: report.waiters as u64,
         };

@@ -30,13 +30,15 @@ pub async fn offer(
 ) {
     let offer = Offer { env, settings, observer, address, duty };
     loop {
+        // An offer that has lasted is renewed at once, or a map that is made just then would lack us.
+        let pause = offer.env.sleep(offer.settings.leader_timeout);
         let lead = offer.observer.arbiter().lead().await.unwrap_or_default();
         if let Some(leader) = lead.address.filter(|leader| *leader != offer.address) {
             let Err(why) = offer.connect(&leader, lead.term).await;
             debug!("granting no locks for {leader}: {why}");
             offer.duty.set(None);
         }
-        offer.env.sleep(offer.settings.leader_timeout).await;
+        pause.await;
     }
 }
 
@@ -118,6 +120,10 @@ impl Offer {
                         rounds.try_send((silent, last_disk)).map_err(broken)?
                     }
                     Word::WhoHasOpen(ino) => outbox.send(&Report::Openers(server.openers(ino))),
+                    Word::TakeFrom(who) => server.take_from(who),
+                    Word::StopTaking(declaration) => {
+                        outbox.send(&Report::Forfeited(server.stop_taking(&declaration)))
+                    }
                     Word::State(_) | Word::Begin { .. } => return Err(broken("we have begun already")),
                 }
             }
