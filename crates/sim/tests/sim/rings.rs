@@ -149,7 +149,9 @@ fn each_call_that_a_lease_does_not_allow_closes_its_ring() {
 fn a_hostile_ring_changes_nothing_outside_its_lease() {
     play(0..20, small(), async |cluster, [node]| {
         let (victim, mut random) = (tagged_file(&node, "victim").await, cluster.world.random());
-        for round in 0..30 {
+        let counts = || [Mark::RingRefused, Mark::RingCall].map(|mark| node.process.count(mark));
+        let has_tried_enough = || counts()[0] >= 15 && counts()[1] > 2000;
+        for round in (0..60).take_while(|round| *round < 30 || !has_tried_enough()) {
             let (program, dir) = program_in(&node, &format!("dir{round}")).await;
             let (shared, boldness) = (&program.shared, [0.0, 0.002, 0.05][round % 3]);
             for serial in 0..600 {
@@ -204,7 +206,7 @@ fn a_hostile_ring_changes_nothing_outside_its_lease() {
         }
         node.call(Op::Stat(victim)).await.unwrap();
         node.sync().await.unwrap();
-        assert!(node.process.count(Mark::RingRefused) >= 15 && node.process.count(Mark::RingCall) > 2000);
+        assert!(has_tried_enough(), "{:?}", counts());
     });
 }
 

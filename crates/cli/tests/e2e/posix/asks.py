@@ -19,7 +19,8 @@ def random_calls_on_directories_give_what_local_ones_do():
     def play(uid):
         dice, roots, made = random.Random(SEED + uid), [f"{M[0]}/{uid}", os.path.abspath(f"{uid}")], [""]
         series(f"{roots[0]}/series"), os.mkdir(f"{roots[1]}/series")
-        for step in range(3000):
+
+        def take(step):
             old, mode = dice.choice(made[-3:] + made[:2]), dice.choice([0o755, 0o755, 0o700, 0o777, 0o500, 0o600, 0o3777])
             new, owner, time = f"{old}/{dice.choice([step, step, 1])}", dice.choice([-1, uid, 7]), dice.randrange(10**12)
 
@@ -42,9 +43,12 @@ def random_calls_on_directories_give_what_local_ones_do():
                 except OSError as error:
                     outcomes.append(errno.errorcode[error.errno])
             assert outcomes[0] == outcomes[1], (kind, old, new, oct(mode), owner, outcomes)
-            made += [new] * (kind == "mkdir" and not outcomes[0])
+            made.extend([new] * (kind == "mkdir" and not outcomes[0]))
             if step % 100 == 0 and os.path.exists(roots[1] + old):
                 same(whole(os.stat(roots[0] + old)), whole(os.stat(there(roots[0] + old))))
+
+        for step in range(3000):
+            take(step)
 
     for uid in 0, 1001:
         for root in f"{M[0]}/{uid}", f"{uid}":
