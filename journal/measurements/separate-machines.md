@@ -30,3 +30,21 @@ All figures are single runs, with TLS and default settings. `docs/running.md` ha
 - A mount and its writers take 0.5 ms of processor for a file, so the peak needs 200 busy cores. Two fifths of that is waking a thread on another core; Shoal's own code is a fifth.
 - **1,000 nodes collapse.** A bare round trip from the leader took 73 ms, and a batch of the journal 150. Half the searches went back to the leader, which made it worse.
 - A merging server's link is bursty: during a fill its bare round trips took 20 to 127 ms at p90. The fill made 1.9 million files a second, limited by compaction.
+
+## 2. Before the fill: lock servers, and a standby that answers by itself
+
+`54ca86d0` without link-time optimisation, on 36 stores of 2 cores, 11 servers of 8, and 40 machines of 8. The stores are so many for their disks, of 24 GB each. Five servers granted locks, one searched, and four merged.
+Runs of 24 to 40 s, in this order. No answer was wrong.
+
+| Offered | Files a second, last quarter | Search p50, p99 | Sync p99 | Mean ms: own file, shared file, change |
+|---|---|---|---|---|
+| 400,000 by 240 mounts | 298,000 | 9, 56 ms | 63 ms | 1.0, 13, 26 |
+| Under `shoal run` | 400,000 | 12, 190 | 181 | 0.0, 4, 45 |
+| By mount, with `--writers 4` | 177,000 | 8, 44 | 49 | 1.0, 85, 57 |
+| By mount, each pinned to one core with its writers | 307,000, and rising | 11, 208 | 205 | 0.3, 27, 54 |
+| 1,000,000 by 1,000 library nodes, with 500 searches | **32,000** | **68, 85 s** | **40 s** | |
+
+- **Lock servers pay here.** In the first run each took 52,000 to 64,000 segments a second, and the leader 19,000.
+- **Directories that became busy later weren't dealt out.** The third run began with the locks already spread, and nothing dealt its shared directories.
+- **A mount's own file is mostly the waking of idle cores:** 1.0 ms, against 0.3 on one core.
+- **Searches that fall back on the leader keep it down.** Compaction fell 3,500 chunks behind, and the one searching standby fell silent. The leader then spent 5.3 cores, dismissed every helping server, and was replaced twice. That lasted 90 s.
