@@ -10,7 +10,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use shoal_format::limits::{PROTOCOL_VERSION, SECTOR};
+use shoal_env::Env;
+use shoal_format::limits::SECTOR;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::wire::{Cost, Hello, Purpose};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
@@ -18,13 +19,14 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block}
 use crate::added::{Named, copy_id};
 use crate::cache::{BlockCache, Caching, new_cache};
 use crate::label::{read_signpost, require_label};
-use crate::{Access, Device, Disk, Error, Meter, Progress, Result};
+use crate::throttle::Throttle;
+use crate::{Access, Device, Disk, Error, Meter, Pins, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Volume(Arc<Inner>, Option<Arc<Meter>>);
+pub struct Volume(Arc<Inner>, Option<Arc<Meter>>, Option<Arc<Throttle>>);
 
 struct Inner {
     founders: Vec<Member>,
@@ -116,12 +118,18 @@ impl Volume {
         Self(
             Arc::new(Inner { founders: founders.into_iter().map(Member::new).collect(), origin, cache }),
             None,
+            None,
         )
     }
 
     /// The same connections and cache, with the reads that are made through this handle counted.
     pub fn metered(&self, meter: &Arc<Meter>) -> Self {
-        Self(self.0.clone(), Some(meter.clone()))
+        Self(self.0.clone(), Some(meter.clone()), self.2.clone())
+    }
+
+    /// Likewise, with those reads held to a rate.
+    pub fn throttled(&self, env: &Env, bytes_per_s: u64) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(Arc::new(Throttle::new(env, bytes_per_s))))
     }
 
     fn origin(&self) -> Result<&(Arc<Named>, Access)> {
@@ -134,7 +142,7 @@ impl Volume {
 
     /// What to say to a server that these disks have named.
     pub fn hello(&self, purpose: Purpose) -> Hello {
-        Hello { version: PROTOCOL_VERSION, volume: self.id(), boot_id: self.arbiter().history(), purpose }
+        Hello { volume: self.id(), boot_id: self.arbiter().history(), purpose }
     }
 
     /// The first disk's.
@@ -228,6 +236,9 @@ impl Volume {
     /// The same, and the sectors that couldn't be read.
     pub(crate) async fn salvage(&self, addr: DiskAddr, len: usize) -> Result<(Bytes, ExtentSet)> {
         let disk = &self.holder(addr, len as u64).await?.disk;
+        if let Some(throttle) = &self.2 {
+            throttle.admit(len).await;
+        }
         let reading = disk.read(addr.offset(), len);
         let cost = Cost { reads: 1, bytes_read: len as u64, ..Cost::ROUND_TRIP };
         let read = match &self.1 {
@@ -251,7 +262,7 @@ impl Volume {
         let read = async { self.unpack(ptr, &self.read_raw(ptr.addr, ptr.len as usize).await?) };
         match caching {
             // Readers that miss the same block at once share one read.
-            Caching::Keep => self.0.cache.get_or_insert_async(&ptr, read).await,
+            Caching::Keep => self.0.cache.recent.get_or_insert_async(&ptr, read).await,
             Caching::Skip => read.await,
         }
     }
@@ -266,24 +277,47 @@ impl Volume {
 
     /// The digest of a metadata block that has a front. It reads nothing more, and caches nothing.
     pub async fn read_digest(&self, ptr: Ptr) -> Result<Bytes> {
+        Ok(block::unpack(block::split_front(&self.read_front(ptr).await?)?.0)?)
+    }
+
+    /// That front, as it is stored.
+    pub async fn read_front(&self, ptr: Ptr) -> Result<Bytes> {
+        if let Some(front) = self.cached(ptr.to_front()) {
+            return Ok(front);
+        }
         let front = self.read_raw(ptr.addr, ptr.front_len().expect("the block has a front")).await?;
         if !self.id().verifies_front(ptr, &front) {
             return Err(Error::Mismatch(ptr));
         }
-        Ok(block::unpack(block::split_front(&front)?.0)?)
+        Ok(front)
     }
 
     pub fn cached(&self, ptr: Ptr) -> Option<Bytes> {
-        self.0.cache.get(&ptr)
+        let pinned = || Some(self.0.cache.pins.get()?.get(ptr)?.contents.clone());
+        self.0.cache.recent.get(&ptr).or_else(pinned)
+    }
+
+    /// What is pinned counts as cached.
+    pub fn pins(&self) -> &Arc<Pins> {
+        self.0.cache.pins.get_or_init(Arc::default)
+    }
+
+    /// Caches a block, or its front, that came by another way than from the disk. It is verified all the same.
+    pub fn accept(&self, ptr: Ptr, stored: Bytes) {
+        if self.id().verifies_front(ptr, &stored) {
+            self.remember(ptr.to_front(), stored);
+        } else if let Ok(contents) = self.unpack(ptr, &stored) {
+            self.remember(ptr, contents);
+        }
     }
 
     pub fn remember(&self, ptr: Ptr, contents: Bytes) {
-        self.0.cache.insert(ptr, contents);
+        self.0.cache.recent.insert(ptr, contents);
     }
 
     /// Makes room by dropping a block that is known to be dead.
     pub fn forget(&self, ptr: Ptr) {
-        self.0.cache.remove(&ptr);
+        self.0.cache.recent.remove(&ptr);
     }
 
     /// Sectors of file data, verified. Those that follow one another on the disk are read together.

@@ -30,6 +30,7 @@ pub enum Mark {
     LeadRetried,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,
+    LeaderFoundGone,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
     OutageExcused,
     /// A leader has outlasted the longer leases of its predecessors.
@@ -74,6 +75,10 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    /// A node asked for a busy directory's times, or told of a change there.
+    Tally,
+    /// It was given leave to do without asking.
+    DirectoryWatched,
     /// A listing has gone over to reading views.
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.
@@ -86,6 +91,8 @@ pub enum Mark {
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,
+    LocksForfeited,
+    NodeRestored,
     EvictionBegun,
     DiskOffered,
     DiskAdded,
@@ -127,6 +134,13 @@ pub enum Mark {
     IndexFrozen,
     IndexRebuilt,
     FreeTreeRebuilt,
+    /// The leader counted the inodes, to make the totals exact.
+    Recounted,
+    /// The totals didn't tell how much a directory holds.
+    CountedByWalk,
+    QuotaRefused,
+    /// A node took over a directory that a lost one was relabelling.
+    RelabellingAdopted,
     SnapshotMade,
     /// Freed bytes went into a held tree, from a deleted snapshot's into an earlier one's, or back to rest.
     SnapshotBytesHeld,
@@ -149,6 +163,10 @@ pub enum Mark {
     SearchCalledApart,
     /// A standby did, from its copy of the leader's state.
     SearchAnsweredByStandby,
+    /// It had to ask the leader whether that copy was up to date, since the first store didn't tell.
+    SearchWaitedForLeader,
+    /// A filter was built of the tags in a chunk that waits.
+    ChunkFiltered,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,
@@ -213,6 +231,12 @@ pub enum Mark {
     LeaseTakenBack,
     /// A ring held what its program had no right to ask.
     RingRefused,
+    /// A node has done what a program asked for through its ring.
+    RingAnswered,
+    BytesScrubbed,
+    /// A page didn't match, and was looked for in a later catalog.
+    ScrubReadAgain,
+    ScrubEnded,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.
@@ -224,6 +248,10 @@ pub enum Milestone {
     Froze { counter: u64 },
     /// An incarnation is durably closed, and this was its last commit. May be repeated.
     Closed { who: Incarnation, counter: u64 },
+    /// Others may get an incarnation's locks from now on, and this was its last commit.
+    Forfeiting { who: Incarnation, counter: u64 },
+    /// That is over, and it keeps its changes. May be repeated.
+    Restored(Incarnation),
 }
 
 #[derive(Debug)]

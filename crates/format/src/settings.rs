@@ -55,7 +55,7 @@ settings! {
     /// leader's. A leader with a shorter one than its predecessor first waits out the leases which that gave.
     #[serde(with = "humantime_serde")]
     lease: Duration = ms(3500),
-    /// How often nodes renew their leases, and servers look at one another.
+    /// How often servers look at one another, and nodes renew their leases. They may do that about half as often.
     #[serde(with = "humantime_serde")]
     heartbeat: Duration = ms(250),
     /// A standby takes over when the leader hasn't touched the first disk for this long, or another disk
@@ -120,20 +120,15 @@ settings! {
     /// A node has the leader find up to this many of the first matches of exact tags, which saves it several round
     /// trips. More than the default is no more. 0: never.
     search_leader_matches: u64 = KIB,
-    /// Above this many searches a second, the leader has the standbys answer them. That costs a search one or two
-    /// more round trips. One more standby answers for each as many again. 0: always, and all of them.
+    /// Above this many searches a second, the leader has the standbys answer them. Each then keeps up to three times
+    /// `server_cache_bytes` of pages in memory. One more standby answers for each as many again. 0: always, and all of them.
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
-    leader_commits_per_s: u64 = 100,
-    /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
-    /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
-    ///
-    /// Off by default. It gains a quieter leader: 17,000 segments a second in, against 50,000, and with 240 mounts a
-    /// sync's p99 of 57 ms against 97. It is off because it hasn't been shown to pay: a change took 47 ms against 34,
-    /// and 1,000 library nodes made 500,000 files a second against 550,000. Those are single runs of two builds. Turn
-    /// it on, on every server, if the leader's link or processor is the limit and the standbys have room.
-    /// See journal/115-spreading-the-locks.md and journal/129-the-leaders-link.md.
-    leader_locks_per_s: u64 = Settings::NEVER,
+    leader_commits_per_s: u64 = 20,
+    /// Above this many requests for locks a second, a leader with four standbys or more has about half of them grant the
+    /// locks. A path then costs a round trip for each server that it crosses. 0: always, and every standby. 1G or more: never,
+    /// and a standby so set doesn't offer.
+    leader_locks_per_s: u64 = 5000,
     /// So many inodes in a row have the same lock server. Files that a node makes together should. Only tests change it.
     lock_stripe: u64 = 16 * KIB,
 
@@ -181,7 +176,8 @@ settings! {
     compact_fan_in: u64 = 6,
     /// One compaction merges at most this many chunks. More would not fit a core's cache.
     compact_max_chunks: u64 = 256,
-    /// At most this many compactions of chunks run side by side. Each higher tier has one.
+    /// At most this many compactions of chunks run side by side: twice as many with six servers, thrice with nine.
+    /// Each higher tier has one.
     compact_jobs: u64 = 4,
     /// A compaction publishes its work after this many entries, or eight times as many bytes of
     /// tags. A failover loses no more than that and a second's work. A volume that is nearly full uses the default, since
@@ -205,6 +201,12 @@ settings! {
     /// The extents that the server keeps at hand, at most. It keeps its large ones all the same.
     pool_extents: u64 = 64 * KIB,
 
+    /// The leader starts to read the whole volume this often, to find damage that nobody has met yet.
+    #[serde(with = "humantime_serde")]
+    scrub_interval: Duration = Duration::from_hours(7 * 24),
+    /// It reads this fast, or a sixteenth as fast while many nodes are writing. 0: never.
+    scrub_bytes_per_s: u64 = 128 * MIB,
+
     /// The snapshots that the leader makes by itself, and how many it keeps: `hourly:24,daily:30`.
     ///
     /// Off by default. It gains a way to undo a deletion. It is off because deleted files then keep their space for as long
@@ -217,6 +219,12 @@ settings! {
     /// that could be measured. Turn it on only in a test. See journal/76-what-can-go-wrong-with-a-helping-server.md.
     #[doc(hidden)]
     test_misdeed: Misdeed = Misdeed::None,
+}
+
+/// A node leaves out every other heartbeat, if its lease outlasts a dozen. It waits a little more, so that a sync which
+/// comes every four takes the next one along.
+pub fn longest_between_heartbeats(heartbeat: Duration, lease: Duration) -> Duration {
+    if lease >= 12 * heartbeat { heartbeat * 9 / 4 } else { heartbeat }
 }
 
 /// What a helping server can be made to get wrong. The leader must notice each.
@@ -273,6 +281,11 @@ pub struct BadSetting {
 impl Settings {
     /// A rate that is never reached.
     pub const NEVER: u64 = 1_000_000_000;
+
+    /// A node that hasn't been heard for longer may well be dead.
+    pub fn longest_silence(&self) -> Duration {
+        longest_between_heartbeats(self.heartbeat, self.lease) + self.heartbeat
+    }
 
     /// With no more in an inode than the format allows.
     #[must_use]

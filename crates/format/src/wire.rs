@@ -1,7 +1,7 @@
 //! The messages between a node and the server.
 //!
 //! Each is its length (`u32`, little-endian) and its encoding. A connection starts with an
-//! [`Invitation`], a [`Hello`] and a [`Greeting`], and belongs to one incarnation and one term from
+//! [agreement](crate::release), a [`Hello`] and a [`Greeting`], and belongs to one incarnation and one term from
 //! then on. Messages keep their order, which the lock protocol relies on.
 
 use std::ops::Range;
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
+use crate::features::Outdated;
 use crate::file_lock::{FileLock, LockCall};
-use crate::item::{Stamp, Stamps};
+use crate::item::{OwnStamp, Stamp, Watch};
 use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
@@ -27,7 +28,7 @@ use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
 use crate::{
     CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, SnapshotId, Tag, Term, TreeVersion,
-    VolumeId,
+    VolumeId, release,
 };
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
@@ -37,8 +38,6 @@ pub struct Invitation;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Hello {
-    /// First, and read alone first, so that any two versions can tell that they differ.
-    pub version: u32,
     pub volume: VolumeId,
     /// That of the first disk's store, as last heard, or an image's history. A copy of a volume has the same id, and names the same leader.
     pub boot_id: u64,
@@ -87,6 +86,8 @@ pub enum Purpose {
     Locks(LocksHello),
     /// The warden of this member's mount. [`crate::warden`] has the rest.
     Warden(Incarnation),
+    /// A member that has [forfeited](crate::forfeit) locks asks to be closed. Answered by [`Greeting::Fenced`].
+    Retire(Incarnation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -113,6 +114,10 @@ pub enum Order {
     Evict(Incarnation),
     /// The keys of these damaged blocks are lost for good. It is refused if they hold up any inode that isn't listed.
     GiveUp(Vec<DamageStatus>),
+    /// Turn on what this release adds. It is refused unless every process runs it.
+    Upgrade(release::Release),
+    /// Start a pass of the scrub, unless one is under way.
+    Scrub,
 }
 
 /// Why an order isn't carried out.
@@ -126,10 +131,8 @@ pub struct Objection {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Greeting {
-    /// First, so that its encoding never changes.
-    WrongVersion {
-        server: u32,
-    },
+    /// The volume has been upgraded to a later release than the client's.
+    Outdated(Outdated),
     /// Or another copy of it.
     WrongVolume,
     /// The incarnation is closed. `counter` is that of its last commit, if the server still knows.
@@ -147,6 +150,8 @@ pub enum Greeting {
     Searching,
     /// No answer yet: a long hello is still arriving, or its locks are being entered. It promises nothing.
     Working,
+    /// The node is to give up these locks, and say hello again.
+    Forfeited(crate::forfeit::Forfeited),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -209,9 +214,12 @@ pub enum ToServer {
     /// To a lock server: its busy directories that were stamped since the last heartbeat.
     Stamped(Vec<Ino>),
     /// For a directory that the node holds jointly. [`Reply::Stamps`], or [`Reply::Busy`] if it must recall the writers.
+    /// [`Reply::Done`] if it may ask again, once all nodes have declared their locks.
+    /// If it only tells of a change: [`Reply::Done`], or [`Reply::Busy`] if it must tell again.
     Tally {
         id: u64,
         dir: Ino,
+        own: OwnStamp,
     },
     /// The node's own stamp, or `None` if that is as committed. If it `is_final`, it stays so until the next grant of that lock.
     Stamp {
@@ -300,6 +308,9 @@ pub enum ToNode {
     /// Answered by [`ToServer::Stamp`].
     StampWanted(Ticket),
     Pong,
+    Watch(Watch),
+    /// Answered by [`ToServer::Stamp`].
+    WatchEnded(Ticket),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -325,6 +336,10 @@ pub enum Notice {
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
     Snapshots { newest: Option<SnapshotId> },
+    /// The totals are about to be read. Every node commits, and then answers.
+    Counting,
+    /// A quota has changed. Every node gets the news, and then answers.
+    Quotas,
     /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
     Overwriting(Range<u64>),
 }
@@ -340,7 +355,13 @@ impl Notice {
     pub fn is_for_all(&self) -> bool {
         matches!(
             self,
-            Notice::Owner | Notice::Moved | Notice::Lost | Notice::Commit { .. } | Notice::Snapshots { .. }
+            Notice::Owner
+                | Notice::Moved
+                | Notice::Lost
+                | Notice::Commit { .. }
+                | Notice::Snapshots { .. }
+                | Notice::Counting
+                | Notice::Quotas
         )
     }
 }
@@ -418,6 +439,7 @@ impl ToNode {
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
+            ToNode::Watch(_) | ToNode::WatchEnded(_) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -491,6 +513,10 @@ pub enum Call {
     LongItems { done: Vec<Key> },
     /// [`Reply::SnapshotList`].
     ManageSnapshots(snapshot::Request),
+    /// For a standby's cache: blocks that a commit is writing, or their fronts. [`Reply::Done`].
+    Cache(Vec<(Ptr, Bytes)>),
+    /// [`Reply::Totals`].
+    Totals(crate::totals::Request),
 }
 
 impl Call {
@@ -519,6 +545,8 @@ pub struct Matching {
     pub most: usize,
     /// Whether their inodes will be read.
     pub trails: bool,
+    /// If outlines will do for that: the directory that is searched, and any further ones whose outlines are needed.
+    pub outlines: Option<(Ino, Vec<Ino>)>,
 }
 
 impl Matching {
@@ -540,8 +568,8 @@ impl Matching {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Matched {
-    /// The leader hasn't made sure that it still leads. The node must, by asking the disk.
-    pub term: Term,
+    /// Unless the server has made sure that this term is the latest. The node then must, by asking the disk.
+    pub unconfirmed: Option<Term>,
     /// In order.
     pub inos: Vec<Ino>,
     /// No other match is at or below this. `None` if there is no other at all.
@@ -549,6 +577,8 @@ pub struct Matched {
     pub view: View,
     /// To each of their inodes in that view, or to none.
     pub trails: Vec<Trail>,
+    /// In place of the trails: the outline of each that exists, and those of any directories above them.
+    pub outlines: Vec<(Ino, Option<Bytes>)>,
     pub cost: Cost,
 }
 
@@ -595,7 +625,8 @@ pub enum Reply {
     /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
-    Stamps(Stamps),
+    /// All of a directory's, as one.
+    Stamps(Stamp),
     /// Try again later.
     Busy,
     Done,
@@ -618,6 +649,7 @@ pub enum Reply {
     Keys(Vec<Key>),
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
+    Totals(Result<crate::totals::Answer, crate::quota::Problem>),
 }
 
 impl Reply {
@@ -712,6 +744,7 @@ pub struct News {
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
     pub newest_snapshot: Option<SnapshotId>,
+    pub quotas: crate::quota::Bulletin,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -6,14 +6,26 @@ use rustix::mount::{MountAttrFlags, MountFlags};
 
 /// Any directory of a mount has this attribute, whose value is [`Options::volume`].
 pub const VOLUME_XATTR: &CStr = c"system.shoal.volume";
+/// Likewise for [`Options::access`].
+pub const ACCESS_XATTR: &CStr = c"system.shoal.access";
+
+pub fn access_of(mount: &std::path::Path) -> std::io::Result<Vec<u8>> {
+    let mut value = Vec::with_capacity(64 << 10);
+    rustix::fs::getxattr(mount, ACCESS_XATTR, rustix::buffer::spare_capacity(&mut value))?;
+    Ok(value)
+}
 
 #[derive(Debug, Clone, Default)]
 pub struct Options {
     pub restrictions: Restrictions,
     /// Don't commit each change, even if the kernel won't pass `syncfs` on.
     pub only_fsync_saves: bool,
+    /// See `steering`.
+    pub steer_callers: bool,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
+    /// How another process on this machine can reach the disks, if it may read the keys.
+    pub access: String,
 }
 
 /// A mount has them before it is in the tree. Set later, they would be missing from the copies that it has spread.

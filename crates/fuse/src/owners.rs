@@ -37,6 +37,12 @@ impl Asker {
         self.without_capabilities().ok_or(UNSEEN)
     }
 
+    /// The same, but one that we can't see goes by its user and group.
+    pub fn caller_or_user(self) -> Caller {
+        let (uid, groups) = (self.uid, Vec::from_iter(self.gid));
+        self.caller().unwrap_or(Caller { uid, groups, reads_everything: uid == 0, ..Caller::ROOT })
+    }
+
     /// For changes that the kernel doesn't get to see. It is refused if a security module might have a say in those,
     /// or if it is in another user namespace, where it could move its mounts while we read their table.
     pub fn tagger(self) -> Result<Tagger> {
@@ -60,6 +66,13 @@ impl Asker {
         // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
         thread.capabilities().is_some_and(|capabilities| capabilities.contains(wanted))
             || self.uid == 0 && thread.file_user() != Some(0)
+    }
+
+    /// Whether it may act on the whole volume. A container's root may have been given only one directory.
+    /// An ordinary user who runs the node has the cluster's keys, and could do it anyway.
+    pub fn administers(self) -> bool {
+        self.is_root() && self.may_unmount()
+            || !crate::is_root() && self.uid == nix::unistd::geteuid().as_raw()
     }
 
     /// If so, no mount hides anything from it.

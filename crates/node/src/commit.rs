@@ -151,7 +151,9 @@ impl State {
     }
 
     pub fn finish_commit(&mut self) {
+        let sums = self.items.frozen.as_ref().map(|changes| changes.sums.clone());
         self.items.thaw();
+        self.note_committed(self.link.lock_servers.committed, sums.unwrap_or_default());
         // Or a change that crossed the news of damage would be cached, and invite more.
         self.main.unreadable().for_each(|keys| self.items.forget(keys));
         self.commits.done = self.commits.frozen;
@@ -205,12 +207,16 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let Frozen { changes, counter, sizes, mut touches, main, log, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
-    let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
-    let mut writes = Writes::new(volume);
+    let copies = core.search_connections.copies();
+    let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight).copying_to(copies.clone());
+    let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
+    core.search_connections.hand_over(copies, run.as_deref());
     meanwhile_send(core, &life, writes.flush()).await?;
+    core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
+    debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {
         counter,
         run,
@@ -218,6 +224,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         data: changes.data.clone(),
         freed: changes.freed.clone(),
         inodes: changes.inodes,
+        sums: Some(changes.sums.clone()),
     };
     let directories = changes.directories();
     drop(changes);
@@ -227,6 +234,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
+        state.beat_along();
         Ok(state.link.call(Call::Commit(commit, volume.progress(), directories, sizes), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {

@@ -3,7 +3,7 @@
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::snapshot::Problem;
 use shoal_format::tag::BadTag;
-use shoal_format::{Ino, Malformed};
+use shoal_format::{Ino, Malformed, quota};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -39,6 +39,8 @@ pub enum Error {
     PastEnd,
     #[error("not permitted")]
     NotPermitted,
+    #[error("only root may do that (in a container, with CAP_SYS_ADMIN)")]
+    NotAdministrator,
     #[error("permission denied")]
     Denied,
     #[error("a file can't be both a running program and open for writing")]
@@ -47,12 +49,18 @@ pub enum Error {
     Mapped,
     #[error("not supported")]
     Unsupported,
+    #[error("this mount doesn't speak that protocol")]
+    WrongProtocol,
     #[error("invalid argument: {0}")]
     Invalid(&'static str),
     #[error(transparent)]
     BadTag(#[from] BadTag),
     #[error(transparent)]
     Snapshot(#[from] Problem),
+    #[error(transparent)]
+    Quota(#[from] quota::Problem),
+    #[error("the file has a name under another quota")]
+    OtherTree,
     #[error("no space is left; delete something")]
     NoSpace,
     #[error("the volume is read-only until a disk is added")]
@@ -138,11 +146,12 @@ impl Error {
             Error::NoAttribute => libc::ENODATA,
             Error::AttributeTooLarge | Error::BadTag(BadTag::ValueTooLong) => libc::E2BIG,
             Error::PastEnd => libc::ENXIO,
-            Error::NotPermitted => libc::EPERM,
+            Error::NotPermitted | Error::NotAdministrator => libc::EPERM,
             Error::Denied => libc::EACCES,
             Error::TextBusy => libc::ETXTBSY,
             Error::Mapped => libc::EIO,
             Error::Unsupported => libc::EOPNOTSUPP,
+            Error::WrongProtocol => libc::EPROTONOSUPPORT,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
@@ -158,6 +167,14 @@ impl Error {
                 Problem::Deleted => libc::ESTALE,
                 Problem::ReadOnly => libc::EROFS,
             },
+            Error::Quota(problem) => match problem {
+                quota::Problem::Exceeded => libc::EDQUOT,
+                quota::Problem::Missing => libc::ENOENT,
+                quota::Problem::NotRoot => libc::EPERM,
+                quota::Problem::NoTotals => libc::EOPNOTSUPP,
+                quota::Problem::Uncounted => libc::EAGAIN,
+            },
+            Error::OtherTree => libc::EXDEV,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks | Error::LockInDoubt => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,

@@ -7,6 +7,7 @@
 //!
 //! An operation that finds all it needs finishes within one poll, on the caller's thread.
 
+mod beats;
 mod changes;
 mod commit;
 mod cut_off;
@@ -26,6 +27,7 @@ mod meters;
 mod operator;
 mod orphans;
 mod pacing;
+mod quotas;
 mod rings;
 mod search;
 mod session;
@@ -33,6 +35,7 @@ mod sieves;
 mod snapshots;
 mod space;
 mod state;
+mod totals;
 mod txn;
 
 use std::sync::Arc;
@@ -54,7 +57,8 @@ pub use crate::fs::{
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
-pub use crate::rings::{Applicant, Offer, Ring};
+pub use crate::quotas::ListedQuota;
+pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,
@@ -65,6 +69,8 @@ pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
+pub use shoal_format::quota::{LimitChange, Limits, Subject};
+pub use shoal_format::totals::{Amount, ByUser};
 pub use shoal_format::wire::{Aim, Use};
 
 /// Cheap to clone. Dropping the last clone without [`Node::leave`] is a crash, as far as the cluster can tell.

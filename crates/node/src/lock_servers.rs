@@ -7,7 +7,7 @@
 //!
 //! A connection that fails isn't made again. We tell the leader, which takes the locks back. Commits go on meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_env::{Outbox, Side};
+use shoal_format::item::Watch;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Invitation, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::wire::{LocksHello, Purpose, ToNode, ToServer};
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
@@ -32,6 +33,8 @@ pub struct LockServers {
     connections: Vec<Option<Connection>>,
     /// Our last commit that was acknowledged.
     pub committed: CommitNo,
+    /// They hold only on their connection, and until their lock is released or granted again (`locks/stamps.rs`).
+    pub watches: BTreeMap<Ino, Watch>,
 }
 
 struct Connection {
@@ -60,10 +63,12 @@ impl LockServers {
             None => vec![Some(Connection { outbox: leader.clone(), seen: 0, told: CommitNo(u64::MAX) })],
         };
         self.map = map;
+        self.watches.clear();
     }
 
     pub fn end(&mut self) {
         self.connections.clear();
+        self.watches.clear();
     }
 
     /// Gives back those that are the leader's. The others share a packet with the releases that follow a heartbeat.
@@ -83,14 +88,7 @@ impl LockServers {
 
     /// `None` for a request that is the leader's whoever grants the locks.
     pub fn place_for(&self, request: &ToServer) -> Option<usize> {
-        let ino = match request {
-            ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
-            ToServer::Look { keys, .. } => keys.start.ino,
-            ToServer::Walk { walk, .. } => walk.from,
-            ToServer::Tally { dir, .. } => *dir,
-            ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
-            _ => return None,
-        };
+        let ino = request.subject()?;
         Some(self.map.as_ref().map_or(0, |map| map.place_of(ino)))
     }
 
@@ -112,8 +110,10 @@ impl LockServers {
         }
     }
 
-    /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+    /// With no connection there is nobody to tell: the next hello says what we hold. If they `may_wait`, they go to the
+    /// leader with our next message, which is a heartbeat at the latest.
+    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool, may_wait: bool) {
+        let send = if may_wait && self.map.is_none() { Self::queue } else { Self::send };
         for place in 0..self.connections.len() {
             let Some(Connection { seen, .. }) = self.connections[place] else { continue };
             let parts: Vec<KeyRange> = match &self.map {
@@ -122,9 +122,15 @@ impl LockServers {
             };
             let mut releases = parts.into_iter().map(|range| Release { range, keep_shared, seen });
             while releases.len() > 0 {
-                self.send(place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
+                send(self, place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
             }
         }
+    }
+
+    /// The serial of the last grant by the server of `ino`.
+    pub fn last_grant(&self, ino: Ino) -> u64 {
+        let place = self.map.as_ref().map_or(0, |map| map.place_of(ino));
+        self.connections.get(place).and_then(Option::as_ref).map_or(0, |connection| connection.seen)
     }
 
     pub fn note_grant(&mut self, place: usize, serial: u64) {
@@ -167,6 +173,7 @@ pub async fn stay_connected(core: &Core, map: Option<&LockMap>, who: Incarnation
             debug!("lost the lock server at {}: {why}", map.servers[place]);
             core.with(|state| {
                 state.link.lock_servers.connections[place] = None;
+                state.link.lock_servers.watches.clear();
                 state.link.send(&ToServer::LockServerLost(place));
             });
         };
@@ -183,9 +190,8 @@ async fn converse(
     is_heard: &AtomicBool,
 ) -> io::Result<Infallible> {
     let stream = core.env.secure(core.env.connect(&map.servers[place]).await?, Side::Client).await?;
-    let (mut reader, outbox, writing) = shoal_env::split(stream);
+    let (mut reader, outbox, writing) = shoal_env::handshake::as_client(&core.env, stream).await?;
     let reading = async {
-        let Invitation = reader.read().await?;
         core.with(|state| state.declare_to(core, map, place, who, outbox));
         loop {
             let message: ToNode = reader.read().await?;

@@ -1,15 +1,18 @@
 //! Holds writers back: when the open set is full, and when the server's backlog is long.
 //!
+//! Whoever needs one of our locks waits for our commit. So the open set is full sooner if the disks are slow to take it.
+//!
 //! Under pressure each changed byte earns a delay, which grows without bound towards the hard limit.
 //! Every node pays the same for a byte, and commits themselves are never delayed. The debt is bounded, and ends with the pressure.
 
 use std::time::Duration;
 
-use shoal_env::{Instant, Mark};
+use shoal_env::{Instant, Lane, Mark};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
 
+use crate::changes::Changes;
 use crate::space::Shortfall;
 use crate::state::State;
 use crate::txn::{Miss, Step};
@@ -31,9 +34,48 @@ pub const COMMIT_COST: u64 = 8 << 10;
 /// Likewise for each separate piece of space that it frees.
 pub const FREED_COST: u64 = 64;
 
+/// A commit is due once it would take this long to flush. Writers wait at twice that, and a recall for two such commits.
+const FLUSH_TIME: Duration = Duration::from_millis(300);
+/// The bytes that are taken to fit in that time when nothing is known, and at least.
+const FIRST_WINDOW: u64 = 512 << 10;
+const LEAST_WINDOW: u64 = 128 << 10;
+/// A short burst says little of a link, so the window grows to so many times a commit's size at most.
+const GROWTH: u64 = 8;
+/// What was measured is forgotten after this, if it was better than the first guess.
+const MEMORY: Duration = Duration::from_secs(10);
+/// Items cost about so many times what they take on the disk.
+const COST_PER_BYTE: u64 = 8;
+
 #[derive(Default)]
 pub struct Pacer {
     paid_at: Instant,
+    /// The bytes that can be flushed in [`FLUSH_TIME`], and when that was measured.
+    window: Option<(u64, Instant)>,
+    /// The last commit that had much file data took long.
+    is_slow: bool,
+    /// See [`State::give_way`].
+    gives_way: bool,
+}
+
+impl Pacer {
+    fn window(&self, now: Instant) -> u64 {
+        let holds = |(bytes, measured): &(u64, Instant)| *bytes < FIRST_WINDOW || now - *measured < MEMORY;
+        self.window.filter(holds).map_or(FIRST_WINDOW, |(bytes, _)| bytes)
+    }
+
+    /// These were written and flushed between the two times.
+    pub fn note_flush(&mut self, changes: &Changes, began: Instant, now: Instant) {
+        let (bytes, window) = (changes.data_bytes() + changes.cost / COST_PER_BYTE, self.window(now));
+        let fitting = (bytes as f64 * FLUSH_TIME.div_duration_f64(now - began)) as u64;
+        let measured = fitting.min(GROWTH * bytes).max(LEAST_WINDOW);
+        if changes.data_bytes() >= LEAST_WINDOW {
+            self.is_slow = now - began > FLUSH_TIME / 2;
+        }
+        // A small commit's time is all latency, which no window shortens.
+        if measured >= window || fitting < bytes && bytes >= window.min(FIRST_WINDOW) {
+            self.window = Some((measured, now));
+        }
+    }
 }
 
 impl State {
@@ -55,7 +97,21 @@ impl State {
     }
 
     pub fn has_room(&self) -> bool {
-        self.news.pressure < News::STOP && !self.is_open_set_over(2)
+        self.news.pressure < News::STOP && !self.is_open_set_over(2) && !self.pacer.gives_way
+    }
+
+    /// For a recall that must wait for a commit. One `stat` takes the lock several times, and if our writers took it back
+    /// in between, it would wait for a commit each time. So if those are slow, they rest a moment longer.
+    pub fn give_way(&mut self) {
+        if self.pacer.is_slow && !std::mem::replace(&mut self.pacer.gives_way, true) {
+            let (core, began) = (self.core.upgrade().expect("its state is in use"), self.env.now());
+            self.env.detach(Lane::Prompt, async move {
+                let _ = core.env.timeout(core.settings.lease, core.sync()).await;
+                core.env.sleep((core.env.now() - began) / 8).await;
+                core.with(|state| state.pacer.gives_way = false);
+                core.signals.progress.raise();
+            });
+        }
     }
 
     /// A lock must be able to go whatever the backlog, so the write-backs that its recall waits for go too.
@@ -75,9 +131,11 @@ impl State {
         // Extents go in the commit's message, which must fit the journal.
         let most_extents = self.life.as_ref().map_or(u64::MAX, |life| life.max_commit / 128 * times);
         let crumbs = self.crumbs_needed();
+        let window = self.pacer.window(open.since);
         open.cost.max(crumbs * SECTOR) >= self.settings.commit_item_bytes * times
-            || open.data_bytes() >= self.settings.commit_data_bytes * times
-            || (open.data.len() + open.freed.len()) as u64 + crumbs >= most_extents
+            || open.cost >= COST_PER_BYTE * window * times
+            || open.data_bytes() >= self.settings.commit_data_bytes.min(window) * times
+            || open.listed_extents() as u64 + crumbs >= most_extents
     }
 
     pub fn charge(&mut self, bytes: u64, now: Instant) {
@@ -87,5 +145,27 @@ impl State {
                 DELAY_PER_BYTE.mul_f64(bytes as f64 * (DOUBLINGS * pressure).exp2() / (1.0 - pressure));
             self.pacer.paid_at = (self.pacer.paid_at.max(now) + delay.min(MAX_DELAY)).min(now + MAX_DEBT);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_follows_the_rate_of_large_commits_and_not_the_latency_of_small_ones() {
+        let (mut pacer, mut now) = (Pacer::default(), Instant::default());
+        let mut flush = |bytes: u64, millis| {
+            let (began, changes) = (now, Changes { cost: bytes * COST_PER_BYTE, ..Changes::default() });
+            now = began + Duration::from_millis(millis);
+            pacer.note_flush(&changes, began, now);
+            pacer.window(now)
+        };
+        assert_eq!([flush(4096, 1), flush(4096, 2000)], [FIRST_WINDOW; 2]);
+        assert_eq!([flush(1 << 20, 1), flush(8 << 20, 8), flush(4096, 900)], [8 << 20, 64 << 20, 64 << 20]);
+        assert_eq!(
+            [flush(1 << 20, 1200), flush(4096, 20_000), flush(1 << 20, 1)],
+            [1 << 18, 1 << 18, 8 << 20]
+        );
     }
 }

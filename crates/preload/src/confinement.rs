@@ -19,6 +19,9 @@ const CALLS: &[(c_long, &[c_int])] = &[
     (SYS_statx, &[NONE, 0, AT_EMPTY_PATH | AT_STATX_DONT_SYNC]),
     (SYS_openat, &[NONE, 0, O_PATH | O_CLOEXEC]),
     (SYS_openat, &[NONE, 0, O_CREAT | O_RDWR | O_CLOEXEC | O_NOCTTY]),
+    (SYS_openat, &[NONE, 0, O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC]),
+    (SYS_mkdirat, &[NONE]),
+    (SYS_rt_sigaction, &[]),
     (SYS_getxattr, &[]),
     (SYS_setxattr, &[]),
     (SYS_fstatfs, &[NONE]),
@@ -52,6 +55,7 @@ const CALLS: &[(c_long, &[c_int])] = &[
     (SYS_clock_gettime, &[CLOCK_BOOTTIME]),
     (SYS_getrandom, &[0, 0, GRND_NONBLOCK as c_int]),
     (SYS_umask, &[]),
+    (SYS_sched_yield, &[]),
     (SYS_getpid, &[]),
     (SYS_gettid, &[]),
 ];

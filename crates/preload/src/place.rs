@@ -14,6 +14,7 @@ use rustix::thread::{SecureComputingMode, secure_computing_mode};
 use shoal_ring::{Directory, Name};
 
 use crate::fd::Fd;
+use crate::line::Line;
 use crate::link::is_stranger;
 use crate::memory::{Path, digits};
 use crate::missing::bare_call;
@@ -22,6 +23,7 @@ use crate::process::home;
 /// Since Linux 6.8. With a number that may be reused, a new mount could pass for one whose node is paused.
 const UNIQUE_MOUNT: StatxFlags = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
 
+#[derive(Clone, Copy)]
 pub struct Place<'a> {
     pub device: u64,
     pub dir: Directory,
@@ -31,6 +33,8 @@ pub struct Place<'a> {
     pub prefix: &'a [u8],
     pub base: Directory,
     pub rest: &'a [u8],
+    /// If the kernel has walked all the way: the version of the table of mounts from before that.
+    pub walked: Option<u64>,
 }
 
 pub fn borrow<'a>(fd: i32) -> BorrowedFd<'a> {
@@ -128,12 +132,17 @@ impl<'a> Place<'a> {
         {
             return followed;
         }
+        // Directories that other nodes are filling may be on the way.
+        let line = watching
+            .and_then(|(home, _)| Line::open(home.ring_to(home.base_of(from, (parent, name))?.device)?));
         let (device, dir) = directory_at(from, parent).filter(|(_, dir)| !is_stranger(dir.mount))?;
-        let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[] };
-        home()
-            .filter(|home| !parent.is_empty() && home.may_have_ring_to(device))
-            .inspect(|home| home.paths.note_walk(parent));
-        watching.and_then(|(home, version)| home.learn(version, &place));
+        drop(line);
+        let walked = watching.map(|(_, version)| version);
+        let place = Self { device, dir, name, from, prefix: parent, base: dir, rest: &[], walked };
+        if let Some(home) = home().filter(|home| !parent.is_empty() && home.may_have_ring_to(device)) {
+            home.paths.note_walk(parent);
+            return home.learn(&place).or(Some(place));
+        }
         Some(place)
     }
 
@@ -156,6 +165,7 @@ impl<'a> Place<'a> {
         let (from, parent) = (borrow(self.from), self.prefix);
         let open = |path: &CStr| openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         let opened = if !parent.is_empty() {
+            let _line = self.walked.and_then(|_| Line::open(home()?.ring_to(self.device)?));
             open(Path::of(&[parent])?.get())
         } else if is_filtered() {
             open(self.path()?.get())

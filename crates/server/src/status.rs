@@ -17,6 +17,8 @@ use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::probes::Probes;
+use crate::scrub::Scrubber;
+use crate::upgrade::rolling::Peers;
 use crate::view::{self, Published};
 use crate::workers::Workers;
 
@@ -36,6 +38,8 @@ pub struct Reporter {
     pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
+    pub scrubber: Arc<Scrubber>,
+    pub peers: Arc<Peers>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -54,6 +58,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
+    let (processes, scrub) = (reporter.peers.processes(), reporter.scrubber.report());
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -102,6 +107,8 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         servers: reporter.workers.report(),
         shards: reporter.merger.shards(now),
         damage: [merge::damage_report(&catalog.main), reporter.damaged_data.report()].concat(),
+        damaged_paths: reporter.damaged_data.paths(),
+        scrub,
         backlog: reporter.backlog.report_on(&published, now),
         tiers,
         inodes: news.inodes,
@@ -112,6 +119,9 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         snapshot_bytes: snapshots.held_bytes(),
         is_read_only: news.is_read_only,
         features: published.state.features.names(),
+        upgraded_to: published.state.features.release(),
+        can_upgrade: !published.state.features.upgrade(reporter.env.release()).is_empty(),
+        processes,
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers

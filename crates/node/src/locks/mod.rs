@@ -4,6 +4,7 @@
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
 mod counters;
+mod forfeit;
 mod growth;
 mod held_names;
 mod loans;
@@ -18,6 +19,7 @@ mod recall;
 mod retold;
 mod sizes;
 mod stamps;
+mod streaks;
 mod tails;
 mod untold;
 mod watchers;
@@ -36,6 +38,7 @@ use shoal_format::{Ino, Key, KeyRange, Kind, TreeVersion};
 use smallvec::SmallVec;
 
 use self::counters::Counters;
+pub use self::forfeit::Forfeit;
 pub use self::growth::Growth;
 pub use self::held_names::HeldName;
 pub use self::loans::{ANY_WRITER, Loans};
@@ -72,6 +75,8 @@ pub struct Lock {
     is_passing: bool,
     /// It is joint, and the server takes our stamp to stay as it is (`stamps`).
     is_stamp_final: bool,
+    /// We change it all the same, and tell the server afterwards.
+    tells_of_changes: bool,
     /// No other node has ever held it.
     pub is_fresh: bool,
     /// The key that it was taken for, or last written under. A split leaves us this side.
@@ -98,7 +103,7 @@ pub struct Locks {
     recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
-    streaks: stamps::Streaks,
+    streaks: streaks::Streaks,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
     /// Where the search for idle locks goes on, and how many locks were held when it last stopped.
@@ -177,6 +182,9 @@ impl Locks {
     /// What to ask the server for, in order to use `keys`.
     pub fn need(&mut self, keys: KeyRange, intent: Intent, now: Instant) -> Need {
         let is_busy = self.is_busy(keys.start.ino);
+        if is_busy && keys.start.kind == Kind::Entry {
+            self.streaks.note_request_for_name(keys.start.ino);
+        }
         self.wishes.need(keys, intent, is_busy, now)
     }
 
@@ -307,7 +315,8 @@ impl State {
         needs: &[Need],
     ) {
         let (now, is_fresh) = (self.env.now(), origin == Origin::Fresh);
-        for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
+        for Granted { range: keys, mode, is_vacant, is_watched, runs, leaves } in granted {
+            self.end_watches(&keys);
             self.end_leases(&keys);
             if is_vacant {
                 self.items.know(keys.clone());
@@ -332,7 +341,8 @@ impl State {
                 used: now,
                 is_lasting,
                 is_passing,
-                is_stamp_final: false,
+                is_stamp_final: is_watched,
+                tells_of_changes: false,
                 is_fresh,
                 anchor,
             };
@@ -431,16 +441,19 @@ impl State {
             .map(|(start, lock)| start.clone()..lock.end.clone());
         let unused = self.unused(idle);
         self.locks.shed.extend(unused.iter().map(|keys| (keys.start.ino, now)));
-        self.release(&unused, false);
+        let is_fresh = |keys: &KeyRange| self.locks.at(&keys.start).is_some_and(|lock| lock.is_fresh);
+        let may_wait = unused.iter().all(is_fresh);
+        self.release(&unused, false, may_wait);
         self.locks.held_before = self.locks.held.len();
         self.locks.wishes.forget_older_than(long, now);
         self.locks.shed.retain(|_, since| now - *since < long);
     }
 
     /// Nothing in `ranges` is uncommitted, and nothing that the release forbids is pinned or promised.
-    fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+    fn release(&mut self, ranges: &[KeyRange], keep_shared: bool, may_wait: bool) {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
+            self.end_watches(keys);
             self.let_moves_go(keys);
             self.let_sizes_go(keys, keep_shared);
             self.owners.let_go(keys);
@@ -452,6 +465,6 @@ impl State {
                 }
             }
         }
-        self.link.lock_servers.release(ranges, keep_shared);
+        self.link.lock_servers.release(ranges, keep_shared, may_wait);
     }
 }

@@ -55,6 +55,7 @@ impl State {
         }
         if self.items.has_changes_in(&recall.range) {
             self.env.mark(Mark::CommitForRecall);
+            self.give_way();
         }
         let id = self.locks.recalls.add(recall, self.env.now());
         self.answer_recall(id);
@@ -99,7 +100,7 @@ impl State {
         if self.locks.at(&spared.end).is_some() && self.locks.at(&spared.start).is_some() {
             self.env.mark(Mark::LockSplit);
         }
-        self.release(&[spared], keep_shared);
+        self.release(&[spared], keep_shared, false);
     }
 
     /// True if nothing in `keys` is uncommitted. If something is, it soon won't be.

@@ -11,17 +11,20 @@ use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Volume};
-use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
+use shoal_disk::{Access, Copies, Volume};
+use shoal_env::{Delivery, Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
-use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
+use shoal_format::record::Run;
+use shoal_format::wire::{Call, Greeting, Purpose, Reply, ToNode, ToServer};
 use tracing::debug;
 
 use crate::Result;
 use crate::state::Core;
 
-/// After a standby has failed us, we stay with the leader for so many leases.
+/// When standbys fail us again and again, we stay with the leader ever longer, for up to about so many leases.
 const SHUNNING: u32 = 8;
+/// More of one commit would hold up our own searches.
+const MAX_HANDED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Connections {
@@ -36,6 +39,11 @@ struct Leader {
     outbox: Option<Outbox>,
     /// A search has had to do without.
     is_wanted: bool,
+    is_standby: bool,
+    /// A standby is being dialled.
+    is_moving: bool,
+    /// For the blocks that it was last given.
+    handed_over: Option<oneshot::Receiver<Reply>>,
     last_id: u64,
     calls: BTreeMap<u64, oneshot::Sender<Reply>>,
 }
@@ -50,6 +58,34 @@ impl Drop for Connected<'_> {
 }
 
 impl Connections {
+    pub fn is_to_standby(&self) -> bool {
+        self.leader.lock().is_standby
+    }
+
+    /// Where a commit is to put copies of its blocks, if a standby has a use for them.
+    pub fn copies(&self) -> Option<Copies> {
+        let mut leader = self.leader.lock();
+        // One that has stopped reading must not make them pile up.
+        let is_behind =
+            leader.handed_over.as_mut().is_some_and(|answer| matches!(answer.try_recv(), Ok(None)));
+        (leader.is_standby && !is_behind).then(Copies::default)
+    }
+
+    /// Gives the standby what searches need of a commit: its chunk, and its run's root and digests. Every search would
+    /// otherwise wait for the store that has the chunk, however slow that is. Nobody waits for this.
+    pub fn hand_over(&self, copies: Option<Copies>, run: Option<&Run>) {
+        let Some(copies) = copies else { return };
+        let needed = std::mem::take(&mut *copies.lock()).into_iter().filter_map(|(ptr, stored)| {
+            let is_below_root = run.is_some_and(|run| ptr != run.root && run.space.contains(ptr.extent()));
+            Some((ptr, if is_below_root { stored.slice(..ptr.front_len()?) } else { stored }))
+        });
+        let blocks = Vec::from_iter(needed);
+        if (1..=MAX_HANDED_BYTES).contains(&blocks.iter().map(|(_, stored)| stored.len()).sum()) {
+            let answer = send(self, &Call::Cache(blocks));
+            self.leader.lock().handed_over = answer;
+        }
+    }
+
     fn hang_up(&self) {
         let mut leader = self.leader.lock();
         *leader = Leader { last_id: leader.last_id, ..Leader::default() };
@@ -82,18 +118,41 @@ pub fn disks(core: &Core) -> &Volume {
 }
 
 pub async fn call(core: &Core, call: Call) -> Result<Reply> {
-    let connections = &core.search_connections;
-    if call.is_for_search()
-        && let Some(answer) = send(connections, &call)
-    {
-        match core.env.timeout(core.settings.lease / 2, answer).await {
-            Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(oneshot::Canceled)) => {}
-            // It has no heartbeats, so this is how we notice that it is dead.
-            Err(_) => connections.hang_up(),
-        }
+    let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
+    if !call.is_for_search() {
+        return core.call(call).await;
     }
-    core.call(call).await
+    let attempt = async || match env.timeout(settings.lease / 2, send(connections, &call)?).await {
+        Ok(answer) => answer.ok(),
+        // It has no heartbeats, so this is how we notice that it is dead.
+        Err(_) => {
+            connections.hang_up();
+            None
+        }
+    };
+    if let Some(reply) = attempt().await {
+        return Ok(reply);
+    }
+    // A busy leader takes few searches at a time. So the first standby that we are sent to gets the call as well.
+    let by_standby = async {
+        loop {
+            connections.changed.when(|| connections.is_to_standby()).await;
+            if let Some(reply) = attempt().await {
+                return Ok(reply);
+            }
+        }
+    };
+    let by_session = async {
+        if connections.leader.lock().is_moving {
+            env.sleep(settings.heartbeat).await;
+        }
+        core.call(call.clone()).await
+    };
+    tokio::select! {
+        biased;
+        reply = by_session => reply,
+        reply = by_standby => reply,
+    }
 }
 
 fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Reply>> {
@@ -116,18 +175,23 @@ fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Repl
 /// Keeps a connection to the leader at `address`. It is dropped along with the session.
 pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Infallible {
     let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
-    let mut stays_until = Instant::default();
+    let (mut stays_until, mut shunning) = (Instant::default(), 0);
+    connections.leader.lock().is_moving = false;
     loop {
         // After a failover all nodes connect at once, and their sessions should come first.
         let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
         let _ = env.timeout(pause, connections.changed.when(|| connections.leader.lock().is_wanted)).await;
-        let mut ended = connect(core, address, who, stays_until).await;
+        let mut ended = connect(core, (address, false), who, stays_until).await;
         if ended.is_ok() {
             while let Ok(standby) = &ended {
+                connections.leader.lock().is_moving = true;
                 // Two standbys may disagree for a moment, and send us to and fro.
-                ended = connect(core, standby, who, env.now() + settings.heartbeat).await;
+                ended = connect(core, (standby, true), who, env.now() + settings.heartbeat).await;
             }
-            stays_until = env.now() + settings.lease * SHUNNING;
+            connections.leader.lock().is_moving = false;
+            let is_again = shunning > 0 && env.now() < stays_until + settings.lease * SHUNNING;
+            shunning = if is_again { SHUNNING.min(2 * shunning) } else { 1 };
+            stays_until = env.now() + settings.lease * (shunning - 1);
         }
         debug!("the connection for searches has ended: {ended:?}");
         env.sleep(settings.heartbeat).await;
@@ -135,13 +199,19 @@ pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Inf
 }
 
 /// Ends well if we are sent to another address, which we heed only after `stays_until`.
-async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Instant) -> io::Result<String> {
+async fn connect(
+    core: &Core,
+    (address, is_standby): (&str, bool),
+    who: Incarnation,
+    stays_until: Instant,
+) -> io::Result<String> {
     let (env, connections) = (&core.env, &core.search_connections);
     let dialling = async {
-        let stream = env.secure(env.connect(address).await?, Side::Client).await?;
-        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let stream = env.connect(address).await?;
+        Delivery::of(&stream).retransmit_soon();
+        let stream = env.secure(stream, Side::Client).await?;
+        let (mut reader, outbox, writing) = shoal_env::handshake::as_client(env, stream).await?;
         let mut writing = Box::pin(writing);
-        let Invitation = reader.read().await?;
         outbox.send(&core.volume.hello(Purpose::Search(who)));
         let greeting = tokio::select! {
             biased;
@@ -152,8 +222,12 @@ async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Inst
         Ok((reader, outbox, writing))
     };
     let (mut reader, outbox, writing) = env.timeout(core.settings.lease, dialling).await??;
-    connections.leader.lock().outbox = Some(outbox);
+    {
+        let leader = &mut *connections.leader.lock();
+        (leader.outbox, leader.is_standby) = (Some(outbox), is_standby);
+    }
     let _connected = Connected(connections);
+    connections.changed.raise();
 
     let reading = async {
         loop {

@@ -18,6 +18,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::status::FileSector;
 use shoal_format::tag::Change;
+use shoal_format::totals::{Amount, Line};
 use shoal_format::{Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
 use smallvec::SmallVec;
@@ -58,6 +59,9 @@ pub struct Txn<'a> {
     rewritten: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
     pub inodes: i64,
+    /// Its change to the totals.
+    pub sums: SmallVec<[(Line, Amount); 2]>,
+    pub liability: crate::quotas::Liability,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
     passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].
@@ -126,7 +130,10 @@ impl Txn<'_> {
 
     /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
     pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
-        let held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
+        let mut held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
+        if held.is_none() && self.must_tell(&keys, intent) {
+            held = self.state.locks.use_now(&keys, Intent::Pass, self.op.id, self.now);
+        }
         let pass = |ino: Ino| {
             let mode = self.state.locks.at(&keys.start)?.mode;
             let may = mode == Mode::Exclusive || intent.is_met_by(mode) && self.state.has_turn_to_read(ino);
@@ -146,6 +153,14 @@ impl Txn<'_> {
             }
             None => Miss::Locks(vec![(keys, intent)]).stop(),
         }
+    }
+
+    /// Whether this use of a lock changes a stamp that is final (`locks/stamps.rs`).
+    fn must_tell(&self, keys: &KeyRange, intent: Intent) -> bool {
+        intent == Intent::Stamp
+            && self.effect != Effect::Reads
+            && self.leased.is_none()
+            && self.state.locks.must_tell(keys.start.ino)
     }
 
     /// Two locks within one inode, in one round trip.

@@ -50,6 +50,7 @@ pub struct Op<'a> {
     looked_at: Option<Key>,
     fills: u32,
     pub has_asked_watchers: bool,
+    pub has_settled_quotas: bool,
     /// When it was first refused space.
     refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
@@ -88,6 +89,7 @@ enum Wait {
     Room,
     Until(Instant),
     Told(Untold),
+    Quota,
     Watchers(Ino, Range<u64>, OpId),
 }
 
@@ -131,13 +133,24 @@ impl Core {
         let mut op = Op::new(self, pages_of);
         op.among = among;
         let mut chores_turn = None;
-        loop {
+        let (output, untold) = loop {
             let (wait, outboxes) = {
                 let state = &mut *Shut::new(self.state.lock());
                 op.untold.take().inspect(|untold| state.end_waiting(*untold));
                 let mut txn = Txn::new(state, &op);
                 match txn.run(effect, &mut body) {
-                    Ok(output) => return Ok(output),
+                    Ok(output) => {
+                        let untold = txn.used.iter().filter(|(keys, intent)| txn.must_tell(keys, *intent));
+                        let untold = Vec::from_iter(untold.map(|(keys, _)| keys.start.ino));
+                        if untold.is_empty() {
+                            return Ok(output);
+                        }
+                        let used = std::mem::take(&mut txn.used);
+                        drop(txn);
+                        let id = *op.id.get_or_insert_with(|| state.locks.new_op());
+                        state.pin(id, used);
+                        break (output, untold);
+                    }
                     Err(Stop::Failed(error)) => return Err(error),
                     Err(Stop::Missed(miss)) => {
                         let used = std::mem::take(&mut txn.used);
@@ -160,7 +173,11 @@ impl Core {
             }
             // Boxed, so that the future of an operation that never waits stays small.
             Box::pin(op.wait(wait, effect)).await?;
+        };
+        for dir in untold {
+            Box::pin(self.tell_of_change(dir)).await;
         }
+        Ok(output)
     }
 }
 
@@ -190,6 +207,7 @@ impl<'a> Op<'a> {
             looked_at: None,
             fills: 0,
             has_asked_watchers: false,
+            has_settled_quotas: false,
             refused_at: None,
             pins_below: None,
             untold: None,
@@ -262,6 +280,7 @@ impl<'a> Op<'a> {
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
+            Miss::Quota => Wait::Quota,
             Miss::Pace(until) => Wait::Until(until),
             Miss::Watchers(ino, bytes) => {
                 self.has_asked_watchers = true;
@@ -351,6 +370,7 @@ impl<'a> Op<'a> {
                 Ok(())
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
+            Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);

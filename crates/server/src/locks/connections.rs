@@ -5,6 +5,7 @@
 //! what is sent about them is kept until the node has had its welcome.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
@@ -15,6 +16,7 @@ use shoal_format::{Incarnation, Ino, Key, KeyRange, Slot};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::table::Taken;
 use super::{Disconnected, Holder, Locks, State};
 
 /// What a hello says that its node holds.
@@ -89,7 +91,11 @@ impl State {
 
     fn depart(&mut self, holders: &[Holder]) {
         holders.iter().for_each(|holder| _ = self.connections.remove(holder));
-        self.tallies.retain(|_| holders.is_empty());
+        if !holders.is_empty() {
+            self.tallies.retain(|_| false);
+            self.tallies.watches.forget(holders);
+            self.stop_every_watcher();
+        }
         self.file_locks.depart(holders);
         self.table.depart(holders);
     }
@@ -195,6 +201,25 @@ impl Locks {
         });
     }
 
+    /// Whether a fence could cost its node anything: a change, or a program's lock.
+    pub fn has_stake(&self, holder: Holder) -> bool {
+        let State { table, file_locks, .. } = &*self.lock();
+        table.may_write(holder) || file_locks.has_any(holder)
+    }
+
+    /// From now on, others get what they need of its locks on keys. Whoever waits for its stamp asks for the lock instead.
+    pub fn take_from(&self, holder: Holder) {
+        self.with(|State { table, tallies, .. }| {
+            tallies.give_up_on(holder);
+            table.take_from(holder);
+        });
+    }
+
+    /// Gives all that has been taken.
+    pub fn stop_taking_from(&self, holder: Holder) -> Arc<Taken> {
+        self.lock().table.stop_taking_from(holder)
+    }
+
     /// Hands on the locks of nodes that are fenced.
     pub fn depart(&self, holders: &[Holder]) {
         self.with(|state| state.depart(holders));
@@ -221,6 +246,7 @@ impl Locks {
         self.with(|state| {
             if state.table.is_recovering() {
                 state.table.end_recovery();
+                state.tallies.awaits_recovery = false;
                 state.file_locks.end_recovery();
             }
         });

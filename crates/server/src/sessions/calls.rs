@@ -39,7 +39,8 @@ impl Session<'_> {
                 Ok(Reply::News(parts.backlog.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit, progress, directories, sizes) => {
+            Call::Commit(mut commit, progress, directories, sizes) => {
+                commit.sums.take_if(|_| !parts.accountant.is_counting());
                 match parts.notes.depend_on(&progress).await {
                     Ok(()) => self.commit(commit, directories, sizes).await,
                     Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
@@ -63,6 +64,7 @@ impl Session<'_> {
             Call::ManageSnapshots(request) => {
                 Ok(Reply::SnapshotList(parts.snapshotter.answer(request).await))
             }
+            Call::Totals(request) => Ok(Reply::Totals(parts.accountant.answer(request).await)),
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)
@@ -91,7 +93,11 @@ impl Session<'_> {
                 parts.merger.recheck(key).await.map_err(broken)?;
                 Ok(Reply::News(parts.backlog.news()))
             }
-            Call::Snapshot(_) | Call::Match(_) | Call::Directories { .. } | Call::Locate { .. } => {
+            Call::Cache(_)
+            | Call::Snapshot(_)
+            | Call::Match(_)
+            | Call::Directories { .. }
+            | Call::Locate { .. } => {
                 let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
                 let answering = async move { search::answer(&searches, place, None, call).await };
                 Ok(parts.env.start(Lane::Search(place), answering).await?)
@@ -112,7 +118,10 @@ impl Session<'_> {
         match reply {
             Ok(reply) => Ok(Some(reply)),
             // It learns that it is fenced, and how far it got, when it reconnects.
-            Err(refusal) if parts.journal.ahead(|accounts| accounts.open(self.who).is_err()).0 => {
+            Err(refusal)
+                if parts.journal.ahead(|accounts| accounts.open(self.who).is_err()).0
+                    || self.with_roster(|_| ()).is_err() =>
+            {
                 Err(broken(refusal))
             }
             Err(refusal) => {

@@ -12,14 +12,15 @@
 //! - A lock server gets no batch after its map is over. So it never hears of inode numbers that were given under a later
 //!   one, and those can be granted at once.
 //!
-//! This file decides when. `feeding` and `offering` are the two ends of the conversation between the leader and a
+//! This file decides when, and `dealing` who. `feeding` and `offering` are the two ends of the conversation between the leader and a
 //! standby, and `lock_server` serves the nodes.
 
+mod dealing;
 mod feeding;
 mod lock_server;
 mod offering;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,9 +42,13 @@ use crate::election::Heartbeat;
 use crate::locks::Locks;
 use crate::members::Members;
 use crate::view;
+use crate::workers::{Role, Workers};
 
 /// The load must last for so many seconds in a row. Moving the locks stops them all for a moment.
 const BUSY_SECONDS: u32 = 3;
+
+/// Where they were spread a moment ago, or a new leader finds the load there, for so many heartbeats.
+const BUSY_HEARTBEATS: u32 = 2;
 
 /// The locks stay spread for this long after the last second that had half that load.
 const LINGER: Duration = Duration::from_secs(300);
@@ -58,7 +63,8 @@ const LEASES_BETWEEN_TRIES: u32 = 16;
 /// Every node is sent the list.
 const MOST_SINGLES: usize = 4096;
 
-/// So many new busy directories are worth a new map, if their server has half as many requests again as its share.
+/// So many new busy directories are worth a new map, if their server has half as many requests again as its share. But no more
+/// often than a standby is tried.
 const STRAYS: usize = 8;
 
 pub struct Spreader {
@@ -69,8 +75,21 @@ pub struct Spreader {
     pub backlog: Arc<Backlog>,
     pub locks: Arc<Locks>,
     pub members: Arc<Members>,
+    pub workers: Arc<Workers>,
     /// The standbys that are waiting to be needed, by address. Any may have died since.
     pub offers: Mutex<BTreeMap<String, (FrameReader, Outbox)>>,
+}
+
+/// Those that this process has had, tallies included.
+fn requests(env: &Env) -> u64 {
+    env.marks().get(Mark::LockRequest) + env.marks().get(Mark::Tally)
+}
+
+/// What keeps the locks from moving all the time.
+#[derive(Default)]
+struct Restraint {
+    next_tries: BTreeMap<String, Instant>,
+    next_deal: Instant,
 }
 
 impl Spreader {
@@ -84,11 +103,19 @@ impl Spreader {
         if settings.leader_locks_per_s >= Settings::NEVER {
             return std::future::pending().await;
         }
-        let (mut leases_kept, mut next_tries) = (1, BTreeMap::new());
+        let (mut leases_kept, mut restraint) = (1, Restraint::default());
+        let mut expects_load = self.published.read().state.accounts.open_nodes().next().is_some();
+        if expects_load && settings.leader_locks_per_s > 0 {
+            // Every standby has noticed us by then. A map without some would soon be replaced.
+            env.sleep(settings.leader_timeout).await;
+        }
         loop {
-            self.wait_for_load().await;
+            self.wait_for_load(expects_load).await;
             let began = env.now();
-            if let Err(why) = self.spread(&mut next_tries).await {
+            let ended = self.spread(&mut restraint).await;
+            expects_load = ended.is_ok();
+            self.workers.assign(Role::Locking, Vec::new);
+            if let Err(why) = ended {
                 warn!(event = "lock_server_failed", "the leader grants all locks for a while: {why}");
                 if env.now() - began > settings.lease * MOST_LEASES_KEPT {
                     leases_kept = 1;
@@ -99,20 +126,43 @@ impl Spreader {
         }
     }
 
-    async fn wait_for_load(&self) {
-        let (mut busy, most) = (0, self.settings.leader_locks_per_s);
-        while most > 0 && busy < BUSY_SECONDS || self.offers.lock().is_empty() || !self.is_calm() {
-            let before = self.env.marks().get(Mark::LockRequest);
-            self.env.sleep(if most == 0 { self.settings.heartbeat } else { Duration::from_secs(1) }).await;
-            busy = if self.env.marks().get(Mark::LockRequest) - before > most { busy + 1 } else { 0 };
+    async fn wait_for_load(&self, is_expected: bool) {
+        let Self { env, settings, .. } = self;
+        let (began, most) = (env.now(), settings.leader_locks_per_s);
+        let (mut busy, mut has_lasted) = (0, most == 0);
+        while !has_lasted || self.choose(&[]).is_empty() || !self.is_calm() {
+            let is_eager = most == 0 || is_expected && env.now() - began < 3 * settings.lease;
+            let (step, steps) = if is_eager {
+                (settings.heartbeat, BUSY_HEARTBEATS)
+            } else {
+                (Duration::from_secs(1), BUSY_SECONDS)
+            };
+            let before = requests(env);
+            env.sleep(step).await;
+            busy =
+                if (requests(env) - before) as f64 > most as f64 * step.as_secs_f64() { busy + 1 } else { 0 };
+            has_lasted = most == 0 || busy >= steps;
         }
+    }
+
+    /// The standbys for a new map, out of the `present` lock servers and those on offer.
+    fn choose(&self, present: &[String]) -> Vec<String> {
+        let mut all = BTreeSet::from_iter(self.offers.lock().keys().chain(present).cloned());
+        if self.settings.leader_locks_per_s == 0 {
+            return Vec::from_iter(all);
+        }
+        let (standbys, searching) = (all.len(), self.workers.in_role(Role::Searching));
+        all.retain(|address| !searching.contains(address));
+        // Searches may begin at any time.
+        let free = all.len().min(standbys.saturating_sub(1));
+        all.into_iter().take(dealing::lock_servers_among(free)).collect()
     }
 
     /// The nodes that haven't been heard lately.
     fn silent(&self) -> Vec<Incarnation> {
         let (roster, now) = (self.members.roster.lock(), self.env.now());
         let silent =
-            roster.seats.iter().filter(|(_, seat)| now - seat.last_heard > 2 * self.settings.heartbeat);
+            roster.seats.iter().filter(|(_, seat)| now - seat.last_heard > self.settings.longest_silence());
         silent.map(|(who, _)| *who).collect()
     }
 
@@ -124,9 +174,11 @@ impl Spreader {
     }
 
     /// One map, from its beginning to its end.
-    async fn spread(&self, next_tries: &mut BTreeMap<String, Instant>) -> Result<(), String> {
+    async fn spread(&self, restraint: &mut Restraint) -> Result<(), String> {
         let Self { env, settings, members, .. } = self;
-        let offers = std::mem::take(&mut *self.offers.lock());
+        let (chosen, next_tries) = (self.choose(&[]), &mut restraint.next_tries);
+        let offers = BTreeMap::from_iter(self.offers.lock().extract_if(.., |it, _| chosen.contains(it)));
+        self.workers.assign(Role::Locking, || chosen);
         let after = |leases: u32| env.now() + settings.lease * leases;
         next_tries.retain(|_, next| *next > env.now());
         next_tries.extend(offers.keys().map(|address| (address.clone(), after(4 * LEASES_BETWEEN_TRIES))));
@@ -142,8 +194,9 @@ impl Spreader {
 
         let servers = Vec::from_iter(standbys.iter().map(|standby| standby.address.clone()));
         let stripe = settings.lock_stripe.min(1 << 40).next_multiple_of(INODE_GROUP);
-        let map =
-            LockMap { id: env.random(), stripe, servers, singles: self.locks.busy_directories(MOST_SINGLES) };
+        let mut map = LockMap { id: env.random(), stripe, servers, singles: Vec::new() };
+        map.singles =
+            dealing::deal(&map, self.locks.busy_directories(MOST_SINGLES), &self.locks.demand.counts());
         env.marks().add(Mark::DirectorySingledOut, map.singles.len() as u64);
         let (mut known, mut feeds) = (Vec::new(), Vec::new());
         for (place, standby) in standbys.into_iter().enumerate() {
@@ -161,24 +214,28 @@ impl Spreader {
             biased;
             (why, ..) = select_all(feeds) => Err(why),
             why = members.lock_servers.complaint() => Err(why),
-            () = self.outlived(next_tries) => Ok(()),
+            () = self.outlived(&map, restraint) => Ok(()),
         };
         // The feeds have been dropped, and no batch is sent from here on.
         members.move_locks(None);
         members.lock_servers.replace(Vec::new());
         info!(event = "locks_taken_back", "the leader grants the locks");
         env.mark(Mark::LocksTakenBack);
-        if ended.is_ok() {
-            // Long enough for these servers to offer themselves again, or the next map would have only the newcomer.
-            env.sleep(2 * settings.leader_timeout).await;
+        // Until these servers have offered themselves again, or the next map would have only the newcomer.
+        let (end, are_back) = (env.now() + 2 * settings.leader_timeout, || {
+            map.servers.iter().all(|it| self.offers.lock().contains_key(it))
+        });
+        while ended.is_ok() && env.now() < end && !are_back() {
+            env.sleep(settings.heartbeat / 4).await;
         }
         ended
     }
 
     /// Returns when the load is over or has become lopsided, or there is another standby to be had.
-    async fn outlived(&self, next_tries: &BTreeMap<String, Instant>) {
+    async fn outlived(&self, map: &LockMap, restraint: &mut Restraint) {
+        let Restraint { next_tries, next_deal } = restraint;
         let Self { env, settings, members, .. } = self;
-        let (began, mut busy_at, mut before) = (env.now(), env.now(), members.lock_servers.rounds());
+        let (mut busy_at, mut before) = (env.now(), members.lock_servers.rounds());
         let mut lopsided_seconds = 0;
         loop {
             env.sleep(Duration::from_secs(1)).await;
@@ -199,10 +256,15 @@ impl Spreader {
             (lopsided_seconds, before) = (if is_lopsided { lopsided_seconds + 1 } else { 0 }, rounds);
 
             let is_due = |address: &String| next_tries.get(address).is_none_or(|next| env.now() > *next);
-            let could_be_better = self.offers.lock().keys().any(is_due)
-                || lopsided_seconds >= BUSY_SECONDS
-                    && env.now() - began > settings.lease * LEASES_BETWEEN_TRIES;
+            let chosen = self.choose(&map.servers);
+            let must_deal = lopsided_seconds >= BUSY_SECONDS && env.now() >= *next_deal;
+            let could_be_better = chosen.len() > map.servers.len()
+                && chosen.iter().any(|it| !map.servers.contains(it) && is_due(it))
+                || must_deal;
             if (could_be_better || env.now() - busy_at > LINGER) && self.is_calm() {
+                if must_deal {
+                    *next_deal = env.now() + settings.lease * LEASES_BETWEEN_TRIES;
+                }
                 return;
             }
         }

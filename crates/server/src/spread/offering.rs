@@ -10,7 +10,7 @@ use shoal_env::{Env, FrameReader, Lane, Outbox, Side};
 use shoal_format::journal::JournalPos;
 use shoal_format::spread::{Report, Word};
 use shoal_format::state::State;
-use shoal_format::wire::{Invitation, Purpose};
+use shoal_format::wire::Purpose;
 use shoal_format::{Settings, Term};
 use tokio::sync::mpsc;
 use tracing::{debug, info};
@@ -30,13 +30,15 @@ pub async fn offer(
 ) {
     let offer = Offer { env, settings, observer, address, duty };
     loop {
+        // An offer that has lasted is renewed at once, or a map that is made just then would lack us.
+        let pause = offer.env.sleep(offer.settings.leader_timeout);
         let lead = offer.observer.arbiter().lead().await.unwrap_or_default();
         if let Some(leader) = lead.address.filter(|leader| *leader != offer.address) {
             let Err(why) = offer.connect(&leader, lead.term).await;
             debug!("granting no locks for {leader}: {why}");
             offer.duty.set(None);
         }
-        offer.env.sleep(offer.settings.leader_timeout).await;
+        pause.await;
     }
 }
 
@@ -52,9 +54,9 @@ impl Offer {
     async fn connect(&self, leader: &str, term: Term) -> io::Result<Infallible> {
         let Self { env, settings, .. } = self;
         let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
-        let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+        let agreeing = shoal_env::handshake::as_client(env, env.timeout(settings.lease, connecting).await??);
+        let (mut reader, outbox, writing) = env.timeout(settings.lease, agreeing).await??;
         let conversing = async {
-            let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::ServeLocks { address: self.address.clone() };
             outbox.send(&self.observer.hello(purpose));
             // Nothing is sent until we are needed, so a connection that has died would never show it.
@@ -118,6 +120,10 @@ impl Offer {
                         rounds.try_send((silent, last_disk)).map_err(broken)?
                     }
                     Word::WhoHasOpen(ino) => outbox.send(&Report::Openers(server.openers(ino))),
+                    Word::TakeFrom(who) => server.take_from(who),
+                    Word::StopTaking(declaration) => {
+                        outbox.send(&Report::Forfeited(server.stop_taking(&declaration)))
+                    }
                     Word::State(_) | Word::Begin { .. } => return Err(broken("we have begun already")),
                 }
             }

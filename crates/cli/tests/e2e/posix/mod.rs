@@ -22,7 +22,7 @@ fn run(module: &str, function: &str, flags: &str) {
     let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
-    let under = if matches!(module, "preload" | "ring_races") { "shoal run --" } else { "" };
+    let under = if matches!(module, "asks" | "preload" | "ring_races") { "shoal run --" } else { "" };
     let script =
         format!("PYTHONPATH='{scripts}' {under} python3 -Buc 'import {module}; {module}.{function}()'");
     print!("{}", cluster.ok(&format!("chmod 755 .; trap 'cat output' EXIT; {script} &> output")));
@@ -58,6 +58,7 @@ scenarios! {
         a_listing_goes_on_from_its_offset_on_any_node_and_after_a_restart: "--nodes 3 --servers 1",
         an_offset_whose_name_has_gone_is_exact_or_refused: "--nodes 3 --servers 1",
         a_busy_directorys_times_change_when_it_does_and_only_then: "--nodes 5 --servers 1 --set busy_time=1h",
+        a_mount_that_keeps_reading_a_busy_directory_misses_no_change: "--nodes 5 --servers 1 --set busy_time=1h",
         a_path_through_a_busy_directory_waits_for_none_of_its_writers: "--nodes 5 --servers 1 --set busy_time=1h --set lease=1h --set lock_idle_time=1h",
         a_search_gives_each_path_once_and_each_file_a_path_whatever_is_renamed: "--nodes 2 --servers 1",
     }
@@ -123,6 +124,16 @@ scenarios! {
         a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
         only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
         a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
+    }
+    quotas {
+        a_tree_is_limited_on_every_node_by_every_way_in: "--nodes 2",
+        a_user_is_limited_and_sees_only_what_it_may: "--nodes 2 --servers 1",
+        a_program_under_shoal_run_is_refused_and_loses_nothing: "--nodes 2 --servers 1",
+        trees_that_are_made_and_removed_under_churn_equal_find: "--nodes 3",
+    }
+    totals {
+        du_equals_find_under_churn_and_after_a_failover: "--nodes 3 --set commit_interval=1h",
+        du_shows_a_user_only_what_find_does: "--nodes 2 --servers 1",
     }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
@@ -311,6 +322,12 @@ scenarios! {
     shuffle {
         many_mounts_act_as_one_local_directory: "--nodes 3",
         eight_nodes_shuffle_a_few_directories: "--nodes 8",
+    }
+    asks {
+        random_calls_on_directories_give_what_local_ones_do: "--nodes 2 --servers 1",
+        new_directories_take_one_wait_each_and_their_first_files_none: "--nodes 2 --servers 1",
+        a_shared_directory_takes_any_name_and_keeps_exact_times: "--nodes 2 --servers 1",
+        a_sandbox_that_forbids_directories_gets_none: "--nodes 2 --servers 1",
     }
     preload {
         random_calls_give_what_a_local_directory_does: "--nodes 2 --servers 1",
