@@ -16,7 +16,7 @@ It found no lost data, no new wrong answer and no leak.
 
 | Design | What was tried |
 |---|---|
-| Forfeits | 75 times, a node with random unsynced changes was paused while another made random calls, about half with lock servers. It kept its work 43 times. Every answer, tree and open file was as on a tmpfs, and every loss failed a sync |
+| Forfeits | 132 times, a node with random unsynced changes was paused while another made random calls, 39 of them with lock servers. It kept its work 79 times. Every answer, tree and open file was as on a tmpfs, and every loss failed a sync |
 | Early takeovers, lock servers, watches | Five mounts and two rings changed two busy directories while servers were killed and paused. 260,000 link counts and times were all possible ones. No call took over 2 s |
 | Standbys' searches | A user's 6,800 searches after synced tags, moves and `chmod`, while servers and stores were killed and paused |
 | Rings that ask, and files that outlast a commit | 30,000 random calls, as root and as a user, against a tmpfs |
@@ -38,11 +38,12 @@ These verdicts are by reading.
 | `fencing::…still_has_its_open_files` | It had lost the case with no reset of connections. It now runs both |
 | `declarations`, `scrubs`, `streams::a_sector_that_is_rewritten…` | As strict. The first two slow their work, so that it lasts as long as they require. The third counts from after its warm-up |
 | `snapshots::seeds_with_snapshots…` | As strict: the same seeds and 140 more, with the same floors |
+| `rings::a_hostile_ring…` | One seed fell below its floors on how many calls it must make. As strict: the same seeds, rounds and floors, and nine more rounds |
 | The simulation's model | Stricter while a node forfeits: answers must fit both with and without its changes. Seeds with quotas accept any `EXDEV`, which only `quotas.py` checks |
 | `posix/loans.py`; the test in `fuse/deadline.rs` | As strict. No loan outlasts a commit now, and a new test shows that with a lease of an hour. The deadline's test went with its code |
 | `crowds::the_only_writer…`, two of `spread` | They follow changed policies, with the same or earlier deadlines |
 | `hostile/{versions,strangers,searchers,upgrades}`, `releases`, `list_by_ring.py` | As strict, in the new protocols. The last still proves that it finds names where it may |
 | `copy-that-format-8-served`, `copy-that-an-earlier-build-mounted` | As strict, with the flag that such a copy now needs |
 | `hostile/nonsense` | **Slightly narrower:** the version has moved to the handshake, whose frames it doesn't mutate |
-| `e2e/requests` | No fault test, but **looser**, for the cost of W630's fix: its limits for create and tar were raised, and it runs with no commits by the clock |
+| `e2e/requests` | No fault test, but **looser**, for the cost of W630's fix: its limits for create and tar were raised by one request each |
 | `volumes/make` (6c004c5d, T630) | As strict. It only adds set-up, and the test still demands stamps |
