@@ -149,7 +149,7 @@ fn each_call_that_a_lease_does_not_allow_closes_its_ring() {
 fn a_hostile_ring_changes_nothing_outside_its_lease() {
     play(0..20, small(), async |cluster, [node]| {
         let (victim, mut random) = (tagged_file(&node, "victim").await, cluster.world.random());
-        for round in 0..30 {
+        for round in 0..39 {
             let (program, dir) = program_in(&node, &format!("dir{round}")).await;
             let (shared, boldness) = (&program.shared, [0.0, 0.002, 0.05][round % 3]);
             for serial in 0..600 {
