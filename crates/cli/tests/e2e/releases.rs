@@ -88,8 +88,11 @@ fn lead_and_mount(scratch: &Scratch, flags: &str) -> (Daemon, Daemon) {
 }
 
 fn await_upgrade(scratch: &Scratch, flags: &str) {
-    let all = serde_json::json!([RESERVE, SHORT_ITEMS]);
-    eventually(|| (scratch.json(&format!("shoal status --json {flags}"))["features"] == all).then_some(()));
+    eventually(|| {
+        let status = scratch.json(&format!("shoal status --json {flags}"));
+        let features = status["features"].as_array()?;
+        [RESERVE, SHORT_ITEMS].into_iter().all(|name| features.contains(&name.into())).then_some(())
+    });
 }
 
 #[test]
