@@ -439,7 +439,10 @@ async fn sweep(core: &Core, who: Incarnation) -> Result<()> {
         while core.transact(Effect::Tidies, step).await? > 0 {
             core.env.mark(Mark::OrphansSwept);
         }
-        core.sync().await?;
+        // Most nodes leave no orphan, and their death needn't hurry a commit of ours.
+        if core.with(|state| state.items.has_changes_in(&range::orphans(who))) {
+            core.sync().await?;
+        }
         // A sync doesn't vouch for chores.
         if fences() == before {
             return core.call(Call::Swept(who)).await.map(drop);
