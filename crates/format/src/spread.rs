@@ -126,7 +126,7 @@ pub enum Report {
 pub struct Round {
     /// The nodes that some request is waiting for.
     pub awaited: Vec<Incarnation>,
-    /// How many busy directories it has that aren't singles.
+    /// How many busy directories it has that aren't singles, if those are worth a new map.
     pub strays: usize,
     pub status: LockServerStatus,
     pub waits: Vec<Wait>,

@@ -24,10 +24,14 @@ impl Demand {
         self.latest[self.noted.fetch_add(1, Relaxed) % REQUESTS].store(ino.0, Relaxed);
     }
 
+    pub fn latest(&self) -> impl ExactSizeIterator<Item = Ino> {
+        self.latest.iter().take(self.noted.load(Relaxed)).map(|ino| Ino(ino.load(Relaxed)))
+    }
+
     pub fn counts(&self) -> BTreeMap<Ino, u64> {
         let mut counts = BTreeMap::new();
-        for ino in self.latest.iter().take(self.noted.load(Relaxed)) {
-            *counts.entry(Ino(ino.load(Relaxed))).or_default() += 1;
+        for ino in self.latest() {
+            *counts.entry(ino).or_default() += 1;
         }
         counts
     }

@@ -32,9 +32,31 @@ pub fn deal(map: &LockMap, mut busy: Vec<Ino>, requests: &BTreeMap<Ino, u64>) ->
     singles
 }
 
+/// How many of a server's `busy` directories aren't singles, or none unless they had a third of its latest `requests`.
+///
+/// Visitors keep making directories busy for a moment, and the root's server always has more than its share. No new map mends that.
+pub fn strays(map: &LockMap, mut busy: Vec<Ino>, requests: impl ExactSizeIterator<Item = Ino>) -> usize {
+    busy.retain(|dir| map.find_single(*dir).is_err());
+    let all = requests.len();
+    let matter =
+        !busy.is_empty() && 3 * requests.filter(|ino| busy.binary_search(ino).is_ok()).count() >= all;
+    if matter { busy.len() } else { 0 }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busy_directories_count_as_strays_only_if_they_make_much_of_the_load() {
+        let map =
+            LockMap { id: 0, stripe: 1 << 14, servers: vec![String::new(); 4], singles: vec![(Ino(2), 0)] };
+        let with = |of_strays, of_single, of_root| {
+            let requests = [vec![Ino(3); of_strays], vec![Ino(2); of_single], vec![Ino::ROOT; of_root]];
+            strays(&map, (2..12).map(Ino).collect(), requests.concat().into_iter())
+        };
+        assert_eq!([with(40, 0, 60), with(10, 0, 90), with(10, 90, 0)], [9, 0, 0]);
+    }
 
     #[test]
     fn uneven_directories_and_the_paths_through_their_parent_load_all_servers_alike() {

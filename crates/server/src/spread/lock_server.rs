@@ -142,7 +142,7 @@ impl LockServer {
         };
         self.locks.tick(silent).await;
         let busy = self.locks.busy_directories(super::MOST_SINGLES);
-        let strays = busy.iter().filter(|dir| self.map.find_single(**dir).is_err()).count();
+        let strays = super::dealing::strays(&self.map, busy, self.locks.demand.latest());
         let seats = self.seats.lock();
         let (awaited, report) = (self.locks.awaited(), self.locks.report());
         let undeclared = seats.undeclared.iter().copied().filter(|_| awaited.undeclared);
