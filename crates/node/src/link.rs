@@ -36,6 +36,8 @@ pub struct Link {
     pub lock_servers: LockServers,
     /// When this connection last gave us anything.
     pub last_heard: Instant,
+    /// How many requests leaders have answered. Only that shows that they hear us.
+    pub answers: u64,
     pub last_heartbeat: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,

@@ -15,7 +15,7 @@ use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Greeting, Purpose, ToNode, Welcome};
+use shoal_format::wire::{Call, Greeting, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
 use tokio::sync::Notify;
 use tracing::{debug, info, warn};
@@ -233,6 +233,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
             }
             core.with(|state| {
                 state.link.last_heard = env.now();
+                state.link.answers += u64::from(matches!(message, ToNode::Reply { .. } | ToNode::Grant(_)));
                 state.receive(0, message)
             });
         }
@@ -242,6 +243,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
         read = reading => read,
         written = writing => written,
         given_up = give_up(core, term) => return given_up,
+        unheard = until_unheard(core) => return unheard,
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = crate::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},
@@ -299,6 +301,33 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
         let last_heard = core.with(|state| state.link.last_heard);
         if last_heard > since {
             (silence, since) = (overdue.min(env.now() - last_heard), last_heard);
+        }
+    }
+}
+
+/// Returns when the leader has answered nothing for a lease, whatever else it sends.
+///
+/// After an outage TCP may wait about as long again before it resends what we had under way. Recalls and notices arrive
+/// meanwhile, so [`give_up`] sees no silence, while the leader counts ours towards a fence.
+async fn until_unheard(core: &Core) -> Result<()> {
+    let Core { env, volume, .. } = core;
+    let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
+    loop {
+        // Counted in looks, so that a pause of our own isn't held against the connection.
+        let (mut waited, mut answers) = (Duration::ZERO, 0);
+        while waited <= lease {
+            env.sleep(interval).await;
+            let is_waiting = core.with(|state| {
+                std::mem::replace(&mut answers, state.link.answers) == answers
+                    && state.link.awaits(|call| matches!(call, Call::Heartbeat { .. }))
+            });
+            waited = if is_waiting { waited + interval } else { Duration::ZERO };
+        }
+        // Without this disk no leader answers a heartbeat, and none can be found.
+        volume.arbiter().lead().await?;
+        env.sleep(2 * interval).await;
+        if !core.with(|state| state.has_lease(env.now())) {
+            return Ok(());
         }
     }
 }

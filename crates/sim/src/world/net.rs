@@ -99,6 +99,13 @@ impl World {
         }
     }
 
+    /// Holds up what one sends to the other on their present connections, as TCP's back-off does after a cut.
+    pub fn back_off(&self, from: Machine, to: Machine, time: Duration) {
+        for pipe in self.connections().concat().iter().filter(|pipe| pipe.route == (from, to)) {
+            pipe.flow.lock().jammed_until = self.now() + nanos(time);
+        }
+    }
+
     /// Breaks about half of a machine's connections. Each end finds out in its own time.
     pub fn reset(&self, machine: Machine) {
         for [there, back] in self.connections_of(machine) {

@@ -140,6 +140,50 @@ fn a_total_outage_costs_no_node() {
     });
 }
 
+/// TCP sends again after 26 s and after 52, so a node that had anything under way stays mute long after the outage.
+/// The leader had nothing under way, and its recalls arrive at once.
+#[test]
+fn a_node_that_hears_the_leader_but_is_not_heard_connects_again_with_time_to_spare() {
+    for is_total in [true, false] {
+        play(0..5, shape(), async |cluster, [mute, other, third]| {
+            let mut files = Vec::new();
+            for i in 0..12 {
+                files.push(tagged_file(&mute, &format!("f{i}")).await);
+            }
+            for ino in &files {
+                mute.write(*ino, 0, "unsynced".into()).await.unwrap();
+            }
+            let (stores, servers) = (Vec::from_iter(cluster.stores()), Vec::from_iter(cluster.servers()));
+            servers
+                .iter()
+                .for_each(|server| cluster.world.back_off(mute.process.machine, *server, 52 * SECOND));
+            if is_total {
+                servers.iter().for_each(|server| sever_for(cluster, *server, &stores, 30 * SECOND));
+            }
+            let lost = if is_total { [&stores[..], &servers].concat() } else { servers };
+            for node in [&mute, &other, &third] {
+                sever_for(cluster, node.process.machine, &lost, 30 * SECOND);
+            }
+            cluster.world.sleep(30 * SECOND).await;
+            let recalling = files.iter().zip(0..).map(async |(ino, turn)| {
+                cluster.world.sleep(turn * SECOND).await;
+                other.write(*ino, 100, "shared".into()).await.unwrap();
+            });
+            let returning = async {
+                let healed = cluster.world.elapsed();
+                mute.sync().await.unwrap();
+                cluster.world.elapsed() - healed
+            };
+            let (_, away) = futures::join!(join_all(recalling), returning);
+            assert_eq!(
+                (cluster.world.count(Mark::NodeFenced), cluster.judge.model.lock().lost_changes()),
+                (0, 0)
+            );
+            assert!(away < cluster.shape.settings.lease, "it took {away:?} of the two leases that it has");
+        });
+    }
+}
+
 #[test]
 fn a_node_that_misses_a_failover_is_fenced_only_once_somebody_waits() {
     play(0..5, shape(), async |cluster, [absent, other, _third]| {
