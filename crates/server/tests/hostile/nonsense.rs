@@ -18,16 +18,18 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_disk::Caching;
-use shoal_env::{Env, FrameReader, Lane, Outbox, Stream};
+use shoal_env::{Env, FrameReader, Lane, Outbox, Stream, write_frame};
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner};
 use shoal_format::journal::{Batch, JournalPos};
 use shoal_format::limits::MAX_BLOCK;
 use shoal_format::page::Page;
 use shoal_format::record::Record;
+use shoal_format::release::Agreement;
 use shoal_format::state::State;
-use shoal_format::wire::{Call, Greeting, Hello, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Hello, Invitation, ToNode, ToServer};
 use shoal_format::{Ino, Settings, Tag, codec, nbd};
 use shoal_node::{New, Node, Query};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::decoders::{apply, assert_books_add_up, decode_all};
 use crate::mutate;
@@ -204,6 +206,53 @@ fn a_server_survives_what_a_broken_node_sends() {
 #[test]
 fn a_node_survives_what_a_broken_server_sends() {
     rounds([0.0, 0.1]);
+}
+
+/// `message` as it is sent, with a field changed, or some bytes, which may be those of its length.
+fn changed_frame(message: &impl Message, random: &mut SmallRng) -> Vec<u8> {
+    let frame = |body: Vec<u8>| [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+    match random.random_range(0..3) {
+        0 => frame(codec::encode(&mutate::fields(message, random))),
+        1 => frame(mutate::bytes(&codec::encode(message), random)),
+        _ => mutate::bytes(&frame(codec::encode(message)), random),
+    }
+}
+
+#[test]
+fn both_ends_survive_a_broken_handshake() {
+    run(None, async |env| {
+        let (rig, mut random) = (Rig::new(env, settings()).await, SmallRng::seed_from_u64(0));
+        let (running, ours) = (rig.serve(false, None).await, env.release());
+        let (agreement, rounds) = (Agreement::Protocol(ours.protocol), scaled(500));
+        let agrees_to = async |said: &[u8]| {
+            let (near, mut far) = tokio::io::duplex(4096);
+            far.write_all(said).await.unwrap();
+            far.shutdown().await.unwrap();
+            shoal_env::handshake::as_client(env, Box::new(near)).await.is_ok()
+        };
+        let mut agreed = [0, 0];
+        for _ in 0..rounds {
+            let (mut server, mut said) = (env.connect(&running.address).await.unwrap(), Vec::new());
+            server.write_all(&changed_frame(&ours, &mut random)).await.unwrap();
+            // It may have reset the connection by now.
+            _ = server.shutdown().await;
+            _ = server.read_to_end(&mut said).await;
+            agreed[0] += u64::from(agrees_to(&said).await);
+
+            said.clear();
+            if random.random_bool(0.2) {
+                said = changed_frame(&Invitation, &mut random);
+                write_frame(&mut said, &agreement).await.unwrap();
+            } else {
+                write_frame(&mut said, &Invitation).await.unwrap();
+                said.extend(changed_frame(&agreement, &mut random));
+            }
+            agreed[1] += u64::from(agrees_to(&said).await);
+        }
+        assert!(agreed.iter().all(|count| (1..rounds).contains(count)), "{agreed:?} of {rounds} agreed");
+        work(&rig.join().await, "file").await.unwrap();
+        running.stop().await;
+    });
 }
 
 /// What a healthy cluster said and wrote: its messages and blocks, and each record with the state before it.
