@@ -213,13 +213,14 @@ fn several_pages_that_hold_the_same_keys() {
 fn a_cold_leaf_gets_into_the_status_when_a_reader_or_a_search_meets_it() {
     run(None, async |env| {
         let (sample, files) = sample(env).await;
-        let leaf = Target::LastLeaf.locate(&sample, &files).await;
         for by_search in [false, true] {
             let rig = copy_of(&sample, settings()).await;
             let (running, node) = (rig.serve(false, None).await, rig.join().await);
             rig.drain(&node).await;
             node.leave().await.unwrap();
             running.stop().await;
+            // Only now, since that merge may have moved it.
+            let leaf = Target::LastLeaf.locate(&rig, &files).await;
             // A search reads only the front of a leaf.
             let flip = |rig: &Rig, leaf: Ptr| match by_search {
                 false => flip(rig, leaf),
