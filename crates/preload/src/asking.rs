@@ -59,7 +59,7 @@ impl Home {
     #[inline(never)]
     pub fn make_directory(&'static self, place: &Place, mode: u16) -> Answer {
         let (shared, version) =
-            (self.ring_to(place.device).filter(|_| are_within_limits())?, self.paths.version()?);
+            (self.ring_to(place.device).filter(|_| are_within_limits())?, self.paths.version());
         let (wish, held) =
             self.with_link(place.device, |link| link.writer.wish_beneath(shared, place.dir))??;
         let new = Permit { serial: wish.serial, makes_directories: true };
@@ -71,7 +71,7 @@ impl Home {
             Outcome::Refused | Outcome::NoPermit => return None,
         };
         self.with_link(place.device, |link| link.writer.note_permit(wish, [place.dir, made], permit));
-        self.paths.note_new(shared, version, place, made.ino);
+        version.inspect(|version| self.paths.note_new(shared, *version, place, made.ino));
         Some(answer)
     }
 

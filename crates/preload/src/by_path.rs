@@ -188,8 +188,22 @@ pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
 }
 
 pub fn make_directory(from: usize, path: usize, mode: usize) -> Answer {
-    leased((from, path), true, |home, place| home.make_directory(place, mode as u16))
-        .or_else(|| passing::call(from, path, libc::SYS_mkdirat, [from, path, mode, 0, 0, 0]))
+    // `rsync` makes its directories, and looks for their files, in a process that makes no file.
+    const WORTH_A_RING: u32 = 16;
+    static MADE: AtomicU32 = AtomicU32::new(0);
+    let without_lease = || {
+        let is_bare = MADE.fetch_add(1, Relaxed) >= WORTH_A_RING && !memory::string(path)?.contains(&b'/');
+        let place = is_bare.then(|| place_for_new(from, path))?.filter(Place::is_writable)?;
+        if home().is_none_or(|home| home.ring_to(place.device).is_none()) {
+            connect_to(&place);
+        }
+        home()?.make_directory(&place, mode as u16)
+    };
+    match home().is_some_and(Home::has_leases) {
+        true => leased((from, path), true, |home, place| home.make_directory(place, mode as u16)),
+        false => or_pass(from, path, without_lease),
+    }
+    .or_else(|| passing::call(from, path, libc::SYS_mkdirat, [from, path, mode, 0, 0, 0]))
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.
