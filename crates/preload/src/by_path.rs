@@ -90,18 +90,18 @@ impl Home {
 }
 
 /// Runs `make` for a file that may be new, and again if a lease can be had. If that doesn't make it, the mount will.
-fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer {
+fn making(place: &Place, make: impl Fn(&mut Process, usize, &Place) -> Answer) -> Answer {
     // Many programs make one file, and a ring would only cost them time.
     static HAS_MADE_ONE: AtomicBool = AtomicBool::new(false);
     // `None` without a ring.
-    let attempt = |may_wish: bool| {
+    let attempt = |place: &Place, may_wish: bool| {
         let home = home().filter(|home| home.may_have_ring_to(place.device))?;
         if !place.is_writable() {
             return Some(Err(None));
         }
         home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
-            let answer = make(process, link).inspect(|_| process.note_made());
+            let answer = make(process, link, place).inspect(|_| process.note_made());
             let Link { writer, shared, .. } = process.link(link);
             Some(answer.ok_or_else(|| {
                 (may_wish && are_within_limits()).then(|| writer.wish(shared, place.get()))?
@@ -109,12 +109,12 @@ fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer
         })
     };
     let connected = || HAS_MADE_ONE.swap(true, Relaxed).then(|| connect_to(place));
-    match attempt(true).or_else(|| connected().and_then(|()| attempt(true)))? {
+    match attempt(place, true).or_else(|| connected().and_then(|()| attempt(place, true)))? {
         Ok(answer) => Some(answer),
         Err(wished) => {
             let (wish, permit) = wished?;
             home()?.get_lease(place, wish, permit)?;
-            attempt(false)?.ok()
+            attempt(&home()?.learn(place).unwrap_or(*place), false)?.ok()
         }
     }
 }
@@ -174,7 +174,7 @@ pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
 
 /// The placeholder goes in place of `onto`, if that is given. It may have been put there even if there is no answer.
 pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> Answer {
-    making(place, |process, link| process.open(link, place, flags, mode, onto))
+    making(place, |process, link, place| process.open(link, place, flags, mode, onto))
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
@@ -188,8 +188,22 @@ pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
 }
 
 pub fn make_directory(from: usize, path: usize, mode: usize) -> Answer {
-    leased((from, path), true, |home, place| home.make_directory(place, mode as u16))
-        .or_else(|| passing::call(from, path, libc::SYS_mkdirat, [from, path, mode, 0, 0, 0]))
+    // `rsync` makes its directories, and looks for their files, in a process that makes no file.
+    const WORTH_A_RING: u32 = 16;
+    static MADE: AtomicU32 = AtomicU32::new(0);
+    let without_lease = || {
+        let is_bare = MADE.fetch_add(1, Relaxed) >= WORTH_A_RING && !memory::string(path)?.contains(&b'/');
+        let place = is_bare.then(|| place_for_new(from, path))?.filter(Place::is_writable)?;
+        if home().is_none_or(|home| home.ring_to(place.device).is_none()) {
+            connect_to(&place);
+        }
+        home()?.make_directory(&place, mode as u16)
+    };
+    match home().is_some_and(Home::has_leases) {
+        true => leased((from, path), true, |home, place| home.make_directory(place, mode as u16)),
+        false => or_pass(from, path, without_lease),
+    }
+    .or_else(|| passing::call(from, path, libc::SYS_mkdirat, [from, path, mode, 0, 0, 0]))
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.
@@ -198,7 +212,7 @@ pub fn make(from: usize, path: usize, mode: usize) -> Answer {
         let place = [0, libc::S_IFREG]
             .contains(&(mode as u32 & libc::S_IFMT))
             .then(|| place_for_new(from, path))??;
-        making(&place, |process, link| process.link(link).create(&place, mode, false).map(|_| 0))
+        making(&place, |process, link, place| process.link(link).create(place, mode, false).map(|_| 0))
     })
 }
 
