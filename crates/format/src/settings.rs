@@ -124,7 +124,7 @@ settings! {
     /// `server_cache_bytes` of pages in memory. One more standby answers for each as many again. 0: always, and all of them.
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
-    leader_commits_per_s: u64 = 100,
+    leader_commits_per_s: u64 = 20,
     /// Above this many requests for locks a second, a leader with four standbys or more has about half of them grant the
     /// locks. A path then costs a round trip for each server that it crosses. 0: always, and every standby. 1G or more: never,
     /// and a standby so set doesn't offer.
