@@ -30,6 +30,7 @@ pub enum Mark {
     LeadRetried,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,
+    LeaderFoundGone,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
     OutageExcused,
     /// A leader has outlasted the longer leases of its predecessors.
@@ -90,6 +91,8 @@ pub enum Mark {
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,
+    LocksForfeited,
+    NodeRestored,
     EvictionBegun,
     DiskOffered,
     DiskAdded,
@@ -240,6 +243,10 @@ pub enum Milestone {
     Froze { counter: u64 },
     /// An incarnation is durably closed, and this was its last commit. May be repeated.
     Closed { who: Incarnation, counter: u64 },
+    /// Others may get an incarnation's locks from now on, and this was its last commit.
+    Forfeiting { who: Incarnation, counter: u64 },
+    /// That is over, and it keeps its changes. May be repeated.
+    Restored(Incarnation),
 }
 
 #[derive(Debug)]

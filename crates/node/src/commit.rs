@@ -212,6 +212,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
     core.search_connections.hand_over(copies, run.as_deref());
     meanwhile_send(core, &life, writes.flush()).await?;
+    core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
     debug_assert_eq!(changes.sums, changes.recount());
     let commit = Commit {

@@ -1,6 +1,7 @@
 //! Finds the leader, stays connected to it, and keeps the lease.
 //!
-//! A node that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
+//! A node that has been silent may have to give up some locks first (`locks/forfeit.rs`).
+//! One that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
 //! committed, and it held no file locks. If not, it ends: no later sync may vouch for lost changes.
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::handshake::{self, WrongVersion};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
+use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Purpose, ToNode, Welcome};
@@ -18,6 +20,7 @@ use shoal_format::{Incarnation, Term};
 use tokio::sync::Notify;
 use tracing::{debug, info, warn};
 
+use crate::locks::Forfeit;
 use crate::state::{Core, Ending, Life};
 use crate::{Error, Result, lock_servers, search};
 
@@ -205,6 +208,9 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
             return Ok(());
         }
         Greeting::Fenced { counter } => return fenced(core, counter),
+        Greeting::Forfeited(forfeited) if forfeited.is_sound() => {
+            return forfeit(core, forfeited, patience).await;
+        }
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
@@ -276,18 +282,41 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
 async fn give_up(core: &Core, term: Term) -> Result<()> {
     let Core { env, volume, .. } = core;
     let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
+    // Our question should be waiting at the disk by the time that a standby has taken over.
+    let overdue = interval * 5 / 4;
     // Counted in looks, so that a pause of our own isn't held against the leader.
     let (mut silence, mut since) = (Duration::ZERO, env.now());
     loop {
         let began = env.now();
-        if silence < 2 * interval {
-            env.sleep(interval).await;
-        } else if silence > lease / 2 || is_replaced(env, volume, term, interval / 4).await? {
+        // Only Ceph is polled, and an idle node hears little at the best of times.
+        let between_asks = if silence < 3 * interval { interval } else { interval / 4 };
+        if silence < overdue {
+            env.sleep(overdue - silence).await;
+        } else if silence > lease / 2 || is_replaced(env, volume, term, between_asks).await? {
             return Ok(());
         }
-        silence += interval.min(env.now() - began);
-        if core.with(|state| state.link.last_heard) >= since {
-            (silence, since) = (Duration::ZERO, env.now());
+        silence += overdue.min(env.now() - began);
+        let last_heard = core.with(|state| state.link.last_heard);
+        if last_heard > since {
+            (silence, since) = (overdue.min(env.now() - last_heard), last_heard);
+        }
+    }
+}
+
+async fn forfeit(core: &Core, forfeited: Forfeited, patience: Duration) -> Result<()> {
+    let who = core.with(|state| state.life.as_ref().map(|life| life.who)).ok_or_else(Error::unexpected)?;
+    match core.with(|state| state.forfeit(forfeited)) {
+        Forfeit::Done => Ok(()),
+        Forfeit::NotYet => {
+            Err(no_leader("locks were taken from this node, and its kernel has yet to drop their pages"))
+        }
+        Forfeit::Retire => {
+            let greeted = greet(&core.env, &core.volume, 4 * patience, || Purpose::Retire(who)).await;
+            match greeted.map_err(no_leader)?.greeting {
+                Greeting::Fenced { counter } => fenced(core, counter),
+                Greeting::Evicted => Err(Error::Evicted),
+                _ => Err(Error::unexpected()),
+            }
         }
     }
 }

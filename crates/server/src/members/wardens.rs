@@ -64,6 +64,11 @@ fn question(seat: &Seat) -> u64 {
 }
 
 impl Wardens {
+    /// If so, its mount has ended.
+    pub fn has_gone(&self, who: Incarnation) -> bool {
+        self.gone.lock().contains(&who)
+    }
+
     /// For a node whose lease is over.
     pub fn lingers(&self, who: Incarnation, seat: &Seat) -> bool {
         let lingers = |line: &Arc<Line>| {
@@ -147,6 +152,12 @@ impl Members {
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
                     FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
+                    FromWarden::NodeDied => {
+                        self.with_roster(|roster| {
+                            _ = roster.seats.entry(who).and_modify(|seat| seat.died = Some(self.env.now()))
+                        });
+                        self.death.notify_one();
+                    }
                 }
             }
         };

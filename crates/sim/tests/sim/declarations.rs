@@ -8,7 +8,7 @@ use super::*;
 
 const RANGES: u64 = 30_000;
 /// What a step of a declaration is made to cost.
-const STEP: Duration = Duration::from_millis(50);
+const STEP: Duration = Duration::from_millis(55);
 
 fn byte(ino: Ino, number: u64) -> FileLock {
     let owner = LockOwner { ino, family: Family::Fcntl, id: 1 };
