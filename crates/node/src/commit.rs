@@ -207,7 +207,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     coarsen(&mut touches, life.touches_bytes(), &main);
     let copies = core.search_connections.copies();
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight).copying_to(copies.clone());
-    let mut writes = Writes::new(volume);
+    let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
     core.search_connections.hand_over(copies, run.as_deref());
