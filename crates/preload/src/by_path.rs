@@ -190,7 +190,7 @@ pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
 pub fn make_directory(from: usize, path: usize, mode: usize) -> Answer {
     // `rsync` makes its directories, and looks for their files, in a process that makes no file.
     const WORTH_A_RING: u32 = 16;
-    static MADE: AtomicU32 = AtomicU32::new(0);
+    static MADE: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
     let without_lease = || {
         let is_bare = MADE.fetch_add(1, Relaxed) >= WORTH_A_RING && !memory::string(path)?.contains(&b'/');
         let place = is_bare.then(|| place_for_new(from, path))?.filter(Place::is_writable)?;
