@@ -52,7 +52,7 @@ impl State {
                 !pins.is_empty()
             });
             state.unused_inos.retain(|inos| !range::overlap(&keys, &range::inodes(inos.clone())));
-            state.release(&[keys], keep_shared);
+            state.release(&[keys], keep_shared, false);
         }
         Forfeit::Done
     }
