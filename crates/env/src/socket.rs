@@ -68,7 +68,7 @@ impl Delivery {
     /// Has a lost packet sent again 20 ms after its round trip, and not 200. A search takes hundreds of packets, so a rare
     /// loss would decide its p99. Both ends must do it, since it also shortens the delay of acknowledgements.
     pub fn retransmit_soon(self) {
-        self.0.into_iter().for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
+        self.0.into_iter().filter(|_| !x("slowrto")).for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
     }
 
     /// Always true of a stream that isn't TCP.
@@ -168,4 +168,10 @@ mod tests {
             }
         });
     }
+}
+
+/// For one benchmark only.
+fn x(name: &str) -> bool {
+    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ON.get_or_init(|| std::env::var("SHOAL_X").unwrap_or_default()).contains(name)
 }

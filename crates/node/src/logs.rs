@@ -53,7 +53,23 @@ pub async fn write(
     };
     let space = send(writer).await?;
 
-    let (entries, mut chunk) = (net_entries(&changes.tags), None);
+    // The upkeep of a covering index: beside each posting, one that has the file's number and outline in its key.
+    let mut covering = Vec::new();
+    if x("cover") {
+        covering.extend(changes.tags.iter().cloned());
+        for (key, Changed { value, before }) in changes.items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
+            for (inode, change) in [(before, Change::Removed), (value, Change::Added)] {
+                let Some(inode) = inode else { continue };
+                let outline = shoal_format::inode::with_outline(inode, <[u8]>::to_vec)?;
+                for (name, value) in shoal_format::inode::Inode::decode(inode)?.xattrs.iter() {
+                    let Some(name) = name.strip_prefix(b"user.tag") else { continue };
+                    let value = [value, &key.ino.0.to_be_bytes()[3..], &outline].concat();
+                    covering.extend(Tag::new(name, &value).ok().map(|tag| (tag, key.ino, change)));
+                }
+            }
+        }
+    }
+    let (entries, mut chunk) = (net_entries(if x("cover") { &covering } else { &changes.tags }), None);
     if !entries.is_empty() {
         let mut writer = new_writer();
         let written = shoal_tags::write_chunk(&mut writer, &entries, settings).await?;
@@ -88,4 +104,10 @@ fn net_entries(entries: &[(Tag, Ino, Change)]) -> Vec<(&Tag, Ino, Change)> {
         }
     }
     net
+}
+
+/// For one benchmark only.
+fn x(name: &str) -> bool {
+    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ON.get_or_init(|| std::env::var("SHOAL_X").unwrap_or_default()).contains(name)
 }

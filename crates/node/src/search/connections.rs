@@ -66,7 +66,7 @@ impl Connections {
         // One that has stopped reading must not make them pile up.
         let is_behind =
             leader.handed_over.as_mut().is_some_and(|answer| matches!(answer.try_recv(), Ok(None)));
-        (leader.is_standby && !is_behind).then(Copies::default)
+        (leader.is_standby && !is_behind && !super::x("nohand")).then(Copies::default)
     }
 
     /// Gives the standby what searches need of a commit: its chunk, and its run's root and digests. Every search would

@@ -478,3 +478,9 @@ impl Search {
         Ok(Matches::new(&core.volume, filter, reach))
     }
 }
+
+/// For one benchmark only.
+fn x(name: &str) -> bool {
+    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ON.get_or_init(|| std::env::var("SHOAL_X").unwrap_or_default()).contains(name)
+}

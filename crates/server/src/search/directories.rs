@@ -127,7 +127,7 @@ impl Directories {
             }
             let Ok(_reading) = readers.try_acquire() else { break };
             let read = read(volume, items, missing).await.unwrap_or_default();
-            self.remember(items.upto, read.iter().cloned());
+            self.remember(items.upto, read.iter().filter(|_| readings > 0 || !super::x("cold")).cloned());
             waiting.extend(read.into_iter().map(|(dir, outline)| (dir, Some(outline))));
         }
         outlines

@@ -43,7 +43,7 @@ impl Colleagues {
     }
 
     fn is_chosen(&self) -> bool {
-        self.chosen.lock().iter().any(|(address, _)| *address == self.own_address)
+        !super::x("nopin") && self.chosen.lock().iter().any(|(address, _)| *address == self.own_address)
     }
 
     /// Says whether that is news.

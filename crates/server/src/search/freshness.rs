@@ -71,7 +71,7 @@ impl Freshness {
             let cost =
                 |told: &_| if matches!(told, Ok(Some(_))) { Cost::ROUND_TRIP } else { Cost::default() };
             let told = meter.count(volume.arbiter().told(), cost).await.ok().flatten();
-            match told.and_then(|told| self.believe(told, term)) {
+            match told.filter(|_| !super::x("ask")).and_then(|told| self.believe(told, term)) {
                 Some(end) => self.reach(end).await,
                 None => self.ask_leader(env, meter).await,
             }

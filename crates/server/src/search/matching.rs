@@ -51,6 +51,7 @@ pub async fn first_matches(
     is_confirmed: bool,
 ) -> Reply {
     let Matching { tags, after, most, trails: wants_trails, outlines: wanted } = asked;
+    let t0 = searches.env.now();
     let sought: Vec<_> = tags.iter().map(|(tag, _)| Sought::Tag(tag.clone())).collect();
     let (mut snapshot, items, news) = {
         let published = searches.published.read();
@@ -62,7 +63,7 @@ pub async fn first_matches(
         // A standby has fetched them as they came.
         let fetch =
             || searches.recent.lock().fetch(&searches.env, volume, &published, searches.settings.page_bytes);
-        let news = if searches.is_leader() { fetch() } else { Vec::new() };
+        let news = if searches.is_leader() || super::x("nopin") { fetch() } else { Vec::new() };
         (snapshot, published.items(), news)
     };
     let (sources, end) = snapshot.take_sorted_files();
@@ -77,20 +78,24 @@ pub async fn first_matches(
     };
     let reach = Reach { after, end, window_bytes: 0 };
     let Ok(mut matches) = Matches::open(volume, filter, reach, recent).await else { return Reply::Done };
+    let t1 = searches.env.now();
     let until = searches.env.now() + PATIENCE;
     let Ok(inos) = matches.gather(most, || searches.env.now() < until).await else { return Reply::Done };
 
+    let t2 = searches.env.now();
     let keys: Vec<_> = inos.iter().copied().filter(|_| wants_trails).map(Key::inode).collect();
     searches.env.mark(Mark::SearchMatched);
     let mut trails = trails(volume, &items, &keys, Matching::NEAR).unwrap_or_default();
+    let t3 = searches.env.now();
     let mut outlines = Vec::new();
-    if let Some((top, dirs)) = wanted.filter(|_| !searches.is_leader() && !trails.is_empty())
+    if let Some((top, dirs)) = wanted.filter(|_| !super::x("trails") && !searches.is_leader() && !trails.is_empty())
         && let Some(all) = read_outlines(searches, volume, &items, (&keys, &trails), top, dirs).await
     {
         (outlines, trails) = (all, Vec::new());
     } else if let Ok(_reading) = searches.threads.readers.try_acquire() {
         shoal_tree::shorten_by_reading(volume, &keys, &mut trails).await;
     }
+    eprintln!("PH{} {} {} {} {}", if searches.is_leader() { 0 } else { sought.len() }, (t1-t0).as_micros(), (t2-t1).as_micros(), (t3-t2).as_micros(), (searches.env.now()-t3).as_micros());
     let progress = (!matches.is_finished()).then(|| matches.progress());
     Reply::Matched(Matched {
         unconfirmed: (!is_confirmed).then_some(searches.term),

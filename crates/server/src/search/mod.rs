@@ -148,12 +148,14 @@ pub async fn answer(
             Call::Cache(_) | Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. },
         ) => {}
         (Role::Follower(freshness, _), _) => {
+            let t0 = searches.env.now();
             let catching_up = freshness.catch_up(&searches.env, volume, searches.term, count, &meter);
             (is_confirmed, ()) = futures::join!(catching_up, matching::read_ahead(searches, volume, &call));
+            if count > 0 { eprintln!("PHf {}", (searches.env.now() - t0).as_micros()); }
         }
     }
     who.map_or(Ok(()), |who| searches.check_member(who))?;
-    if count > 0 && searches.is_leader() {
+    if count > 0 && (searches.is_leader() || x("nopin")) {
         let published = searches.published.read();
         searches.upper.lock().fetch(&searches.env, &searches.threads.volumes[place], &published);
     }
@@ -183,4 +185,10 @@ pub async fn answer(
         return Ok(Reply::Busy);
     }
     Ok(reply)
+}
+
+/// For one benchmark only.
+fn x(name: &str) -> bool {
+    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ON.get_or_init(|| std::env::var("SHOAL_X").unwrap_or_default()).contains(name)
 }

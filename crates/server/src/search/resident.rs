@@ -110,7 +110,7 @@ impl Resident {
             let (trees, firsts) = {
                 let published = published.read();
                 let Catalog { main, last_commit, .. } = &published.state.catalog;
-                let trees = if is_wanted() { choose(&published, self.fetcher.bytes) } else { Vec::new() };
+                let trees = if is_wanted() { choose(&published, if super::x("cold") { 160 << 20 } else { self.fetcher.bytes }) } else { Vec::new() };
                 (trees, [main.floor.next(), published.first_chunk().unwrap_or(last_commit.next())])
             };
             let same = Vec::from_iter(trees.iter().filter_map(|tree| kept.remove_entry(tree)));
