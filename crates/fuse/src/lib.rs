@@ -70,6 +70,7 @@ mod side_door;
 mod sightings;
 mod snapshots;
 mod staggered;
+mod steering;
 mod submissions;
 mod sure_size;
 mod sweep;

@@ -99,7 +99,7 @@ impl State {
         {
             self.locks.streaks.note_visit(dir);
         }
-        let wants_watch = self.rings.are_none() && self.locks.streaks.is_quiet(dir);
+        let wants_watch = std::env::var_os("NOWATCH").is_none() && self.rings.are_none() && self.locks.streaks.is_quiet(dir);
         let ((stamp, is_final), seen) = (self.settle_stamp(dir), self.link.lock_servers.last_grant(dir));
         Some(self.link.tally(dir, OwnStamp { stamp, is_final, seen, is_change, wants_watch }, self.env.now()))
     }
