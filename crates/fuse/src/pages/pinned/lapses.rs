@@ -27,7 +27,8 @@ impl Lapses {
     pub fn look(&self, node: &Node) -> Duration {
         let ((end, lease), now, known) = (node.lease(), node.env().now(), &mut *self.0.lock());
         let closes = Instant::default() + (end - Instant::default()).saturating_sub(lease / 4);
-        if known.closes.replace(closes).is_some_and(|before| before <= now) {
+        // The warden may hear too late of a renewal at the last moment.
+        if known.closes.replace(closes).is_some_and(|before| before <= now + lease / 16) {
             known.lapsed = Some(now);
         }
         lease / 8
@@ -39,8 +40,9 @@ impl Lapses {
         lapsed.is_some_and(|lapsed| now < lapsed + aftermath) || closes.is_none_or(|it| it <= now + margin)
     }
 
+    /// A test must be over before the warden is due, on a crowded machine too.
     pub fn allow_test(&self, node: &Node) -> bool {
-        !self.is_within(node, AFTERMATH, node.lease().1 / 16)
+        !self.is_within(node, AFTERMATH, node.lease().1 / 4)
     }
 
     pub fn may_have_swept(&self, node: &Node) -> bool {
