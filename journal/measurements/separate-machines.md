@@ -44,7 +44,60 @@ Runs of 24 to 40 s, in this order. No answer was wrong.
 | By mount, each pinned to one core with its writers | 307,000, and rising | 11, 208 | 205 | 0.3, 27, 54 |
 | 1,000,000 by 1,000 library nodes, with 500 searches | **32,000** | **68, 85 s** | **40 s** | |
 
-- **Lock servers pay here.** In the first run each took 52,000 to 64,000 segments a second, and the leader 19,000.
+- **No one link could carry this.** In the first run each lock server took 52,000 to 64,000 segments a second, and the leader 19,000.
 - **Directories that became busy later weren't dealt out.** The third run began with the locks already spread, and nothing dealt its shared directories.
 - **A mount's own file is mostly the waking of idle cores:** 1.0 ms, against 0.3 on one core.
 - **Searches that fall back on the leader keep it down.** Compaction fell 3,500 chunks behind, and the one searching standby fell silent. The leader then spent 5.3 cores, dismissed every helping server, and was replaced twice. That lasted 90 s.
+
+The same build then filled the volume to 3.04 billion files and 10.1 billion tags in 25 minutes, from 64 library nodes. That took 254 GiB.
+
+## 3. The customer's day
+
+`c07de7d9`, a true release build, on that volume, with `--change-earlier`. First came three runs of 50 s, with four mounts on each of 60 machines:
+
+| 400,000 offered | Files a second, last quarter | Search p50, p99 | Sync p99 | Mean ms: own file, shared file, change |
+|---|---|---|---|---|
+| By mount | 294,000 | 46, 401 ms | 104 ms | 0.8, 14, 30 |
+| Under `shoal run` | 400,000 | 33, 194 | 180 | 0.0, 2, 43 |
+| By mount, with `--steer-callers` | 336,000 | 33, 212 | 131 | 0.3, 20, 32 |
+
+**Plain mounts can't hold the rate** with two writers each: a shared file's three round trips take over half of a writer's 1.2 ms. So the day ran under `shoal run`, on 240 mounts on 24 machines. The leader's machine was destroyed at 900 s.
+
+| 30 minutes | Measured | Target |
+|---|---|---|
+| Files a second | 399,880; by quarter 399,488, 398,300, 401,723 and 400,010 | 400,000 |
+| Longest merge lag | 4.8 s, and no writer was slowed | Flat |
+| Search p50, p99 | 30 ms, **250 ms** | 100 |
+| Sync p50, p99 | 33 ms, **333 ms** | 250 |
+| Wrong answers | None of 110,470 | None |
+| Longest sync and search | **2.5 s** | 0.7 |
+| Failovers | 2, of which **one was false** | 1 |
+
+- **The false failover** came at 297 s. The leader's process was alive, and we take its machine or link to have stood still for the third of a second that [standbys now wait](../decisions/brief-failures.md). That half minute's p99s were 1.2 and 1.3 s.
+- **After the true one,** a new leader led within 1.5 s of the order to destroy the machine. Standbys followed it 1.5 s later still.
+- **The locks moved every 57 s,** to no end. The root's server always has more than its share, and visitors always leave some directories busy. Search p99 was mostly 210 to 480 ms in every other half minute, and 80 to 200 between.
+- **Old files take three rounds of reads from all stores,** so the worst store sets their time. In one minute that we looked at, the hosts withheld 35 to 50% of three stores' cores. A bare round trip to the worst took 19 ms at p90, against 6 to most.
+- Sync p99 was 120 to 150 ms in the first half minutes, and later often over 300. We didn't find out why.
+
+`58056819` moves the locks only for busy directories that have a third of their server's requests. Without link-time optimisation, with ten servers, on 3.8 billion files, they didn't move again in a run of 180 s.
+It held the rate, with search p99 at 185 ms and sync p99 at 242. After the first minute, in which the standby warmed up, search p99 was 109, 110, 131 and 114 ms by half minutes. That is one run, and not alternate.
+
+## 4. The next target
+
+`58056819` again: 1,000 library nodes on 24 machines, 1,000,000 files and 500 searches a second, for this run's files only. **It ended at about 140 s of 300, with no report.** No answer had been wrong.
+
+| Seconds | Files a second | Search p99 | Sync p99 |
+|---|---|---|---|
+| 0 to 20 | 857,000 | 2,339 ms | 946 ms |
+| 20 to 80 | 1,001,000; 996,000; 985,000 | 613; 700; 657 | 424; 665; 425 |
+| 80 to 120 | 961,000 | 717; 651 | 496; 743 |
+| 120 to 140 | 878,000 | 3,238 | 1,795 |
+
+It no longer collapses. One machine was taken away at about 85 s. Later another's nodes were silent for 4 s and were fenced, which ends a benchmark. We don't know why they were.
+The four lock servers took 49,000 to 71,000 segments a second and about 60 MB/s each, and their bare round trips took 27 to 54 ms at p90. So ten servers are too few for this.
+
+## What to try next
+
+- A slow store has the only copy of its pages, so searches need fewer rounds. Keeping old directories on the standby would save one.
+- Keep the searching standby's memory through a failover, and find why standbys take 1.5 s to follow.
+- Lock servers were never run against `leader_locks_per_s=1G` on the same machines. The gain from 109,000 to 298,000 is of several changes, and of twice the machines.
