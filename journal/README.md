@@ -168,6 +168,31 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [A snapshot is a checkpoint that is kept](decisions/snapshots.md)
 - [The main job after lending](main-job-after-lending.md)
 - [What independent checks found in the hidden mount and the witnesses](decisions/checks-of-the-redesigns.md)
+- [A ring that asks](decisions/a-ring-that-asks.md)
+- [A search in two round trips](decisions/a-search-in-two-round-trips.md)
+- [An emulated network](decisions/an-emulated-network.md)
+- [A backup applies changes in two halves that can each be repeated](decisions/backup.md)
+- [Brief failures](decisions/brief-failures.md)
+- [Checking a volume in use, and the scrub](decisions/checking-a-volume-in-use.md)
+- [An independent check of brief failures, backups, quotas and rolling upgrades](decisions/checks-of-brief-failures-and-backups.md)
+- [Changes are a walk of two snapshots, and the present is a temporary one](decisions/feed-of-changes.md)
+- [A silent node forfeits locks, and stays](decisions/forfeiting-locks.md)
+- [Servers take roles, and the locks are spread by default](decisions/roles-of-servers.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Waking a busy caller on the mount's own core](decisions/steering-callers.md)
+- [Syncs on busy nodes, and what didn't help](decisions/syncs-on-busy-nodes.md)
+- [Telling of stamps, and watching them](decisions/telling-and-watching-stamps.md)
+- [Totals ride on commits, and a tree is relabelled while it is in use](decisions/totals-and-quotas.md)
+
+## Measurements
+
+- [The whole archive](measurements/archive.md)
+- [Compacting the tag index](measurements/compaction.md)
+- [The main job, with roles for the servers](measurements/main-job-with-roles.md)
+- [Shoal and its peers](measurements/peers.md)
+- [Performance](measurements/performance.md)
+- [The main job on separate machines](measurements/separate-machines.md)
+- [Size: the checker, fragments, one huge directory, the last address](measurements/size.md)
 
 ## Bugs
 
@@ -534,3 +559,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H600: mapped files use up a node's descriptors](bugs/H600-descriptors-of-mapped-files.md)
 - [A create that only writes gets no twin](decisions/creates-without-twins.md)
 - [Serving a lone caller on its own core: built, and parked](decisions/lone-callers-core.md)
+- [H650: a sync fails when a test of mapped pages meets a lapse](bugs/H650-a-test-of-pages-near-a-lapse.md)
+- [K6: a late merge undid another node's `write`](bugs/K6-a-write-that-a-merge-undid.md)
+- [L640: after an outage, a node kept a connection on which it heard but wasn't heard](bugs/L640-hearing-but-not-heard.md)
+- [W630: lent attributes outlasted their lease](bugs/W630-timeouts-that-stand-still.md)
+- [Searches that slowed one another, and then the leader](bugs/searches-that-slowed-one-another.md)
