@@ -47,3 +47,23 @@ These verdicts are by reading.
 | `hostile/nonsense` | **Slightly narrower:** the version has moved to the handshake, whose frames it doesn't mutate |
 | `e2e/requests` | No fault test, but **looser**, for the cost of W630's fix: its limits for create and tar were raised by one request each |
 | `volumes/make` (6c004c5d, T630) | As strict. It only adds set-up, and the test still demands stamps |
+
+## A second check, after the last fixes
+
+It used a development build of 83010fdb on an overloaded machine. 49 profiles ran once each, for 25 s (`emptied` for 40), with 501 faults and 2.4 million calls. `calm` and `rolling` didn't run.
+The only violations were of known kinds: K3 in `ends`, `starved` and `killed` (204), and K7 in `unguarded` (38).
+Three runs proved less than they should: `names` never filled its volume, `refusals` had no search refused, and `lapses` had no check of `bulk-permissions`.
+
+| Tried on real processes | Outcome |
+|---|---|
+| `claim copy` naming the original's second disk (L610) | **Taken in two cases, after which the original's server can't start.** One disk had been moved by copying and not led since, a documented limit. The other was last led by 84bff8a7, and its files' times had been set back. Recovery wasn't tried. Nine other histories were refused and left the original whole, one of them only for want of a server |
+| `--steer-callers`, for 20 s with the leader killed | Files and tags read right, and the volume was clean. A thread that alternated between two such mounts was left on one core 5 times in 7,055 rounds, which the manual calls rare. With one mount that never happened in 23,219 |
+| The scrub, with bits flipped under a running cluster | It named all 30 damaged files, also while two leaders were killed, and 256 of 300, its limit. It found damaged pages of items. After the 300 were mended, a pass still ended with 56 listed and exit 1; they were gone 8 s later |
+
+Reading refuted none of 6c33f8ac, dc31eccf and 4197d65d.
+
+| Changed test | Verdict, by reading |
+|---|---|
+| `holdups::a_cold_leaf…` | As strict: the same assertions, on the leaf that is in use |
+| `rings::a_hostile_ring…` | As strict in what it forbids, with nine more rounds. Its floors are the same in total, and so lower for each round |
+| `e2e/releases` | **Slightly looser:** it accepts further features, so it would miss one that an old volume got without `shoal upgrade`. `hostile/upgrades` still demands exactly the two |

@@ -118,3 +118,15 @@ Medians, from the sections above.
 | 1,000 library nodes | 85% of 240 | 46% |
 
 1,000 nodes once made 78% of what 240 did. No earlier build was run beside these, so whether they have slowed isn't known. Emulated networks, aged volumes and separate machines weren't timed here.
+
+## The paced runs again, on a quiet host
+
+`96f414a` against `35289b35`, by library at 400,000 files a second, for 20 s, without link-time optimisation. The virtual cores waited under a second in each run. No answer was wrong, and the checks were clean.
+
+| | Before | After |
+|---|---|---|
+| Sync p99, ms | 1,042; 150; 170 | 160; 161; 146 |
+| Search p50, ms | 19; 10; 10 | 6; 7; 6 |
+| Search p99, ms | 226; 104; 96 | 42; 51; 56 |
+
+So the long syncs of the first comparison were probably its host's.
