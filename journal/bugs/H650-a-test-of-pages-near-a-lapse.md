@@ -16,3 +16,5 @@ The warden starts at three quarters of the lease, and a test could begin a sixte
 |---|---|---|
 | `durability::every_form_of_sync…`: the unsynced file survived | By reading: a killed node is now closed at once, and the node that swept after it committed though it had found no orphan | The sweep commits only if it changed something. The test is unchanged |
 | `holdups::a_cold_leaf…`, every time | Its set-up's merge now moves the last leaf, so the test damaged a block that was no longer in use | It finds the leaf after that merge |
+
+The first run, on `69dbec90`, also failed on ruff and `e2e/releases`, which were mended by then. The third passed all 1,723 tests in 1,364 s. Its build took 429 of those, beside other work.
