@@ -96,6 +96,8 @@ It held the rate, with search p99 at 185 ms and sync p99 at 242. After the first
 It no longer collapses. One machine was taken away at about 85 s. Later another's nodes were silent for 4 s and were fenced, which ends a benchmark. We don't know why they were.
 The four lock servers took 49,000 to 71,000 segments a second and about 60 MB/s each, and their bare round trips took 27 to 54 ms at p90. So ten servers are too few for this.
 
+After all these runs the volume had 4.01 billion files and 13.4 billion tags. It checked clean, offline, in 24 minutes on eight cores.
+
 ## What to try next
 
 - A slow store has the only copy of its pages, so searches need fewer rounds. Keeping old directories on the standby would save one.
