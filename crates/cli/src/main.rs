@@ -14,6 +14,7 @@ mod daemon;
 mod du;
 mod fstab;
 mod give_up;
+mod keys;
 mod local;
 mod log_queue;
 mod logging;
@@ -120,6 +121,9 @@ enum Command {
     Scrub(scrub::Scrub),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
+    /// Issue, revoke or list the keys of single machines
+    #[command(subcommand)]
+    Keys(keys::Keys),
     /// Say which disk is the volume, after a move, a restore or a copy
     Claim(claim::Claim),
     /// Give a running volume one more disk
@@ -184,6 +188,7 @@ impl Command {
             Command::Check(check) => check.run(),
             Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
+            Command::Keys(keys) => keys.run(),
             Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),
             Command::Upgrade(upgrade) => upgrade.run(),

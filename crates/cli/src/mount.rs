@@ -177,6 +177,10 @@ impl Mount {
                 noting.finish().await;
             }
             if let Err(error) = left {
+                if node.env().is_revoked() {
+                    let why = shoal_format::reservation::Unwelcome::Revoked;
+                    return Err(Exit::with(Exit::EVICTED, format!("{at} is dead: {why}")));
+                }
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
                 return Err(Exit::with(code, format!("{at} is dead: {error}")));

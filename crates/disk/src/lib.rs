@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
 use shoal_format::superblock::Label;
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
@@ -88,6 +89,16 @@ pub trait Disk: Send + Sync {
     /// That of its store, as last heard. `None` if it has no store.
     fn release(&self) -> Option<Release> {
         None
+    }
+
+    /// That of its store, as last heard, if it is a machine's.
+    fn key(&self) -> Option<KeyId> {
+        None
+    }
+
+    /// For the leader: has the disk's store refuse these keys, durably. Gives all that it refuses.
+    async fn revoke(&self, _: &[KeyId]) -> Result<Vec<KeyId>> {
+        Ok(Vec::new())
     }
 
     /// Why every call fails from now on, if that is known.

@@ -15,6 +15,7 @@ mod marks;
 mod names;
 mod ration;
 mod real;
+mod revocations;
 mod signal;
 mod socket;
 mod spell;
@@ -34,15 +35,17 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, RemoteHandle};
 use shoal_format::Timestamp;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
 pub use inheriting::InheritingMutex;
-pub use keys::Keys;
+pub use keys::{Keys, NewKey};
 pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
+pub use revocations::{Revocations, peer_key};
 pub use signal::Signal;
 pub use socket::{Delivery, own_address};
 pub use spell::{Spell, Turn};
@@ -139,9 +142,13 @@ pub trait Host: Send + Sync {
     async fn adopt(&self, _: std::net::TcpListener) -> io::Result<Box<dyn Listener>> {
         Err(io::ErrorKind::Unsupported.into())
     }
-    /// Proves to the peer that we belong to the cluster, has it prove the same, and encrypts.
-    async fn secure(&self, stream: Stream, side: Side) -> io::Result<Stream>;
-    /// Without keys, [`Host::secure`] leaves a stream as it is.
+    /// Proves to the peer that we belong to the cluster, has it prove the same, and encrypts. Gives the peer's key if that
+    /// is a machine's, which may be revoked: see [`Env::secure`].
+    async fn authenticate(&self, stream: Stream, side: Side) -> io::Result<(Stream, Option<KeyId>)>;
+    /// `None` unless this process has a machine's key.
+    fn own_key(&self) -> Option<KeyId>;
+    fn revocations(&self) -> &Arc<Revocations>;
+    /// Without keys, [`Host::authenticate`] leaves a stream as it is.
     fn has_keys(&self) -> bool {
         false
     }

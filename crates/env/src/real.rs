@@ -13,12 +13,13 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_format::Timestamp;
+use shoal_format::machine_keys::KeyId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::inheriting::IS_REAL_TIME;
 use crate::names::Names;
-use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream, socket};
+use crate::{Env, Host, Instant, Keys, Lane, Listener, Revocations, Side, Stream, socket};
 
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
 
@@ -69,6 +70,7 @@ pub struct RealHost {
     /// Started when they are first needed, but for a node's first hits.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
+    revocations: Arc<Revocations>,
     names: Names,
 }
 
@@ -133,6 +135,7 @@ impl RealHost {
                 rations_bulk: priorities[0] > 0 && priorities[1] == 0,
                 queries: Default::default(),
                 keys,
+                revocations: Arc::default(),
                 names: Names::default(),
             }),
             Arc::default(),
@@ -295,11 +298,19 @@ impl Host for RealHost {
         Ok(Box::new(RealListener { socket: listening.await?, threads, accepted: 0, group: 1 }))
     }
 
-    async fn secure(&self, stream: Stream, side: Side) -> io::Result<Stream> {
+    async fn authenticate(&self, stream: Stream, side: Side) -> io::Result<(Stream, Option<KeyId>)> {
         match &self.keys {
             Some(keys) => keys.secure(stream, side).await,
-            None => Ok(stream),
+            None => Ok((stream, None)),
         }
+    }
+
+    fn own_key(&self) -> Option<KeyId> {
+        self.keys.as_ref()?.id
+    }
+
+    fn revocations(&self) -> &Arc<Revocations> {
+        &self.revocations
     }
 
     fn has_keys(&self) -> bool {

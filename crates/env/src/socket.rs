@@ -107,31 +107,43 @@ impl AsyncRead for Socket {
     }
 }
 
-impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(context, bytes)
-    }
+/// For a type whose `stream` gives what to write to, or an error.
+macro_rules! write_to_stream {
+    ($wrapper:ty) => {
+        impl AsyncWrite for $wrapper {
+            fn poll_write(
+                mut self: Pin<&mut Self>,
+                context: &mut Context,
+                bytes: &[u8],
+            ) -> Poll<io::Result<usize>> {
+                self.stream()?.poll_write(context, bytes)
+            }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        pieces: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(context, pieces)
-    }
+            fn poll_write_vectored(
+                mut self: Pin<&mut Self>,
+                context: &mut Context,
+                pieces: &[IoSlice],
+            ) -> Poll<io::Result<usize>> {
+                self.stream()?.poll_write_vectored(context, pieces)
+            }
 
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
+            fn is_write_vectored(&self) -> bool {
+                true
+            }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_flush(context)
-    }
+            fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+                self.stream()?.poll_flush(context)
+            }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_shutdown(context)
-    }
+            fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+                self.stream()?.poll_shutdown(context)
+            }
+        }
+    };
 }
+pub(crate) use write_to_stream;
+
+write_to_stream!(Socket);
 
 #[cfg(test)]
 mod tests {

@@ -200,6 +200,7 @@ impl Accounts {
             Record::IndexFrozen { .. }
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
+            | Record::Keys(_)
             | Record::Upgraded(_)
             | Record::Totals(_)
             | Record::Scrubbed(_)

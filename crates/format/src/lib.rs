@@ -24,6 +24,7 @@ pub mod key;
 pub mod ledger;
 pub mod limits;
 pub mod lock;
+pub mod machine_keys;
 pub mod nbd;
 pub mod note;
 pub mod outlines;

@@ -159,6 +159,7 @@ pub enum Record {
         token: u64,
         is_over: bool,
     },
+    Keys(crate::machine_keys::KeyChange),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
+use crate::machine_keys::KeyId;
 use crate::release::Release;
 use crate::witness::{Claim, Fork, Report, RollCall};
 use crate::{Incarnation, Term, VolumeId};
@@ -137,6 +138,8 @@ pub enum Unwelcome {
     /// This one passes.
     #[error("the disk is closed until its witnesses have signed; `shoal status` says more")]
     Closed,
+    #[error("this machine's key has been revoked; `shoal keys issue` makes another")]
+    Revoked,
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.
@@ -175,6 +178,8 @@ pub enum Control {
     Claim(Option<u64>, Claim),
     /// Asks whether the disk would take a claim of the copy with this name. It changes nothing.
     MayBecomeCopy(String),
+    /// From the leader: refuse these keys for good.
+    Revoke(Vec<KeyId>),
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -188,6 +193,8 @@ pub struct Answer {
     pub written: Option<Written>,
     /// For [`Control::Attend`] and [`Control::Claim`], if the disk has a roster.
     pub call: Option<Box<RollCall>>,
+    /// For [`Control::Revoke`]: all the keys that the store refuses.
+    pub revoked: Vec<KeyId>,
 }
 
 /// What all clients together have asked of a store since it started.

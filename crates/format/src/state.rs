@@ -11,6 +11,7 @@ use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
 use crate::forfeit::Forfeiting;
+use crate::machine_keys::MachineKeys;
 use crate::record::{Merge, Record, Refusal, require};
 use crate::shard::{self, Shard};
 use crate::snapshot::Snapshots;
@@ -67,6 +68,10 @@ impl State {
 
     pub fn snapshots(&self) -> Snapshots {
         self.features.state(features::SNAPSHOTS).expect("it is checked as a checkpoint is read")
+    }
+
+    pub fn machine_keys(&self) -> MachineKeys {
+        self.features.state(features::KEYS).expect("it is checked as a checkpoint is read")
     }
 
     pub fn forfeiting(&self) -> Forfeiting {
@@ -130,6 +135,11 @@ impl State {
                 .totals_mut()
                 .ok_or(Refusal("the volume lacks the feature for totals".into()))?;
             return totals.take_step(step).map(|()| ExtentSet::default());
+        }
+        if let Record::Keys(change) = record {
+            require!(self.features.has(features::KEYS), "the volume lacks the feature for keys");
+            self.features.set_state(features::KEYS, &self.machine_keys().after(change)?);
+            return Ok(ExtentSet::default());
         }
         let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge));
         let mut snapshots = None;

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Standing;
+use crate::machine_keys::{KeyId, MachineKeys};
 use crate::release::Release;
 use crate::reservation::Traffic;
 use crate::shard::Place;
@@ -58,6 +59,7 @@ pub struct Status {
     pub can_upgrade: bool,
     /// The stores, the leader, the standbys that are connected to it, and the live or silent nodes.
     pub processes: Vec<Process>,
+    pub keys: MachineKeys,
     /// By store, or `None` for one that doesn't answer.
     pub traffic: Vec<Option<Traffic>>,
     /// In the same order.
@@ -79,6 +81,8 @@ pub struct Process {
     pub name: String,
     /// `None` for a node that isn't connected.
     pub release: Option<Release>,
+    /// `None` unless it is connected with a machine's key.
+    pub key: Option<KeyId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]

@@ -118,6 +118,7 @@ pub enum Order {
     Upgrade(release::Release),
     /// Start a pass of the scrub, unless one is under way.
     Scrub,
+    Keys(crate::machine_keys::KeyOrder),
 }
 
 /// Why an order isn't carried out.

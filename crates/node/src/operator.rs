@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use shoal_disk::recover::recover_to_horizon;
-use shoal_disk::{Access, Device, Volume};
+use shoal_disk::{Access, Device, Volume, read_label};
 use shoal_env::Env;
 use shoal_format::Settings;
+use shoal_format::machine_keys::KeyOrder;
 use shoal_format::status::Status;
 use shoal_format::wire::{Call, Greeting, Objection, Order, Purpose};
 
@@ -77,6 +80,22 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Status> {
 /// that may pass, for about `patience`.
 pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patience: Duration) -> Result<()> {
     give_order(env, &Volume::open(devices, Access::Observer, 0).await?, order, patience).await
+}
+
+/// Like [`order`], for a key's name or id. It needs only the first disk, since a lost machine may have been another's store.
+pub async fn revoke_key(env: &Env, devices: &[Arc<dyn Device>], key: &str, patience: Duration) -> Result<()> {
+    let if_first = async |device: &Arc<dyn Device>| {
+        let disk = device.open(Access::Observer).await.ok()?;
+        let label = read_label(&*disk).await.ok()?.ok().filter(|label| label.index == 0)?;
+        Some(Volume::new(vec![(disk, label)], 0))
+    };
+    let opened = FuturesUnordered::from_iter(devices.iter().map(if_first));
+    let volume = match opened.filter_map(std::future::ready).next().await {
+        Some(volume) => volume,
+        None => Volume::open(devices, Access::Observer, 0).await?,
+    };
+    let order = KeyOrder::Revoke { key: key.into(), asker: env.own_key() };
+    give_order(env, &volume, Order::Keys(order), patience).await
 }
 
 async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {

@@ -24,6 +24,7 @@ use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
 use crate::journal::{self, Journal, Notes};
+use crate::keys::{self, KeyKeeper};
 use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
@@ -143,6 +144,7 @@ impl Leader {
             || format < FORMAT_VERSION
             || !bad_copies.is_empty()
             || state.accounts.checkpointing;
+        keys::heed(env, &state);
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state, settings, holds));
@@ -247,6 +249,14 @@ impl Leader {
             workers: workers.clone(),
             peers: Arc::new(Peers::new(env, settings, address, &volume, published.clone())),
         });
+        let keys = Arc::new(KeyKeeper {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            peers: reporter.peers.clone(),
+        });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers.clone());
         let spreader = Arc::new(Spreader {
             workers,
@@ -308,6 +318,7 @@ impl Leader {
             merger,
             compactor,
             reporter,
+            keys,
             searches,
             snapshotter,
             accountant,
@@ -401,6 +412,7 @@ impl Leader {
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),
             env.start(Lane::Bulk, compact::purge_when_due(compactor.clone())),
             env.start(Lane::Bulk, locks.clone().build_name_filters()),
+            env.start(Lane::Prompt, parts.keys.clone().run()),
             env.start(Lane::Bulk, compact::rebuild_when_damaged(compactor.clone())),
         ];
         duties.extend(TIERS.map(|tier| env.start(Lane::Bulk, compact::run_lane(compactor.clone(), tier))));

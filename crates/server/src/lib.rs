@@ -12,7 +12,7 @@
 //! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
 //! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
-//! | `scrub` | Reads the whole volume, slowly, to find damage |
+//! | `scrub`, `keys` | Reads the whole volume, slowly, to find damage; lists and revokes the keys of machines |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -30,6 +30,7 @@ mod duty;
 mod election;
 mod events;
 mod journal;
+mod keys;
 mod leader;
 mod locks;
 mod members;

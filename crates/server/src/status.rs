@@ -122,6 +122,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         upgraded_to: published.state.features.release(),
         can_upgrade: !published.state.features.upgrade(reporter.env.release()).is_empty(),
         processes,
+        keys: published.state.machine_keys(),
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers

@@ -187,11 +187,11 @@ impl Gate {
         let (progress, mut lead, written) = (state.past.now, state.lead.clone(), state.written);
         // A closed disk may be a snapshot, with its original's boot, and that one's leader would take us for its own store.
         lead.address.take_if(|_| attendance.phase != Phase::Open);
-        Answer { progress, lead, yes, traffic, written, call: None }
+        Answer { progress, lead, yes, traffic, written, ..Answer::default() }
     }
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
-        let (mut took_lead, mut victims) = (false, Vec::new());
+        let (mut took_lead, mut victims, mut revoked) = (false, Vec::new(), Vec::new());
         if let Control::LeadAfter(term, patience) = control {
             let replaced = self.lead_taken.when(|| self.inner.lock().state.lead.term > term);
             let _ = self.shared.env.timeout(patience.min(LONGEST_WAIT), replaced).await;
@@ -262,6 +262,11 @@ impl Gate {
                     // A disk that has just been added had no file yet when its lead was taken.
                     state.home = self.home();
                 }
+                Control::Revoke(keys) => {
+                    state.revoked.extend(&keys);
+                    revoked.extend(&state.revoked);
+                    self.shared.env.revocations().add(keys);
+                }
                 Control::Fence(nodes) => {
                     state.fence(&nodes);
                     victims = inner.shut_out();
@@ -279,7 +284,7 @@ impl Gate {
         if took_lead {
             self.lead_taken.raise();
         }
-        Ok(self.answer(took_lead))
+        Ok(Answer { revoked, ..self.answer(took_lead) })
     }
 
     async fn hear(self: &Arc<Self>, session: &Session, written: Written) -> Result<Answer, Refusal> {

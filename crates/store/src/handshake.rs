@@ -11,7 +11,7 @@ use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, option, reply};
 use shoal_format::release::speaking;
-use shoal_format::reservation::{Access, Hello, Welcome};
+use shoal_format::reservation::{Access, Hello, Unwelcome, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Shared;
@@ -41,7 +41,7 @@ pub async fn negotiate(
     let (link, release) = (shared.env.random(), shared.env.release());
     let anonymous =
         Hello { access: Access::Observer, link, attempt: 0, seen: None, written: None, is_witness: false };
-    let (mut needs_tls, mut dialect) = (shared.env.has_keys(), Dialect::Simple);
+    let (mut needs_tls, mut key, mut dialect) = (shared.env.has_keys(), None, Dialect::Simple);
 
     for _ in 0..MAX_OPTIONS {
         let (option, data) = receive(&mut stream).await?;
@@ -55,13 +55,21 @@ pub async fn negotiate(
             }
             option::STARTTLS if needs_tls => {
                 send(&mut stream, &ack).await?;
-                (stream, needs_tls) = (shared.env.secure(stream, Side::Server).await?, false);
+                ((stream, key), needs_tls) = (shared.env.authenticate(stream, Side::Server).await?, false);
                 continue;
             }
             option::STARTTLS => say(reply::POLICY, b"TLS is off, or on already"),
             // This oldest option has no way to be refused.
             option::EXPORT_NAME if needs_tls => break,
             _ if needs_tls => say(reply::TLS_REQUIRED, b"use the cluster's keys"),
+            // A client of ours would take silence for a restart, and dial for ever.
+            _ if shared.env.revocations().has(key) => {
+                session = Some(Err(Unwelcome::Revoked));
+                match protocol {
+                    0 => say(reply::POLICY, Unwelcome::Revoked.to_string().as_bytes()),
+                    _ => say(reply::ACK, &codec::encode(&Err::<Welcome, _>(Unwelcome::Revoked))),
+                }
+            }
 
             _ if release.protocols().contains(&protocol) => {
                 let hello: Hello =
@@ -132,7 +140,7 @@ pub async fn negotiate(
         };
         send(&mut stream, &replies).await?;
         if let Some(opened) = session {
-            return Ok((stream, opened.map_err(io::Error::other)?, dialect));
+            return Ok((shared.env.until_revoked(stream, key), opened.map_err(io::Error::other)?, dialect));
         }
     }
     Err(io::Error::other("the client never opened the disk"))

@@ -112,6 +112,7 @@ impl Store {
     async fn start(env: &Env, medium: Arc<dyn Medium>, keeps_roster: bool) -> io::Result<Self> {
         let (disk, starting) = (env.random(), medium.clone());
         let state = env.blocking(move || State::find(&*starting, disk)).await?;
+        env.revocations().add(state.revoked.iter().copied());
         let shared = Arc::new(Shared {
             earlier_release: EarlierRelease::new(&*medium),
             env: env.clone(),

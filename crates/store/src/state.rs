@@ -1,14 +1,15 @@
-//! What a store keeps besides sectors: the lead, the admissions, the fences, its own history, and its roster.
+//! What a store keeps besides sectors: the lead, the admissions, the fences, the revoked keys, its own history, and its roster.
 //!
 //! It is saved whole, as two copies that each fill whole sectors:
 //! the checksum of the rest (`u64`, XXH3), then [`State`] in `postcard`, then zeros.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use shoal_format::limits::SECTOR;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::reservation::{Access, Lead, Progress, Unwelcome, Written};
 use shoal_format::witness::{ClaimKind, Fork, Member, Past, Roster, Signing, WitnessId};
 use shoal_format::{Incarnation, Term, codec};
@@ -45,6 +46,7 @@ pub struct State {
     pub roster: Option<Roster>,
     pub copy: Option<Fork>,
     pub home: Home,
+    pub revoked: BTreeSet<KeyId>,
     /// How far the disk had come when this process found it.
     #[serde(skip)]
     found: Progress,
@@ -127,7 +129,7 @@ impl State {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
             // An earlier release's ends sooner. Fields are only ever added, so it can read ours too.
-            Some(codec::decode_front(&[rest, &[0; 5]].concat(), "store state").ok()?.0)
+            Some(codec::decode_front(&[rest, &[0; 6]].concat(), "store state").ok()?.0)
         })
     }
 

@@ -14,6 +14,7 @@ mod fill;
 mod harness;
 mod import;
 mod ingest;
+mod keys;
 mod leases;
 mod lifecycle;
 mod machines;

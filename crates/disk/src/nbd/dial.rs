@@ -97,11 +97,15 @@ impl Dialler {
             Ok(welcome) => {
                 self.store.saw(welcome.progress);
                 self.store.release.lock().clone_from(&welcome.release);
+                *self.store.key.lock() = shoal_env::peer_key(&stream);
                 Ok((stream, welcome))
             }
             Err(Unwelcome::Fenced) => Err(Error::Fenced),
             Err(why @ Unwelcome::Closed) => return Err(io::Error::new(ErrorKind::ResourceBusy, why)),
-            Err(why) => Err(self.store.failed(why)),
+            Err(why) => {
+                env.revocations().add(env.own_key().filter(|_| why == Unwelcome::Revoked));
+                Err(self.store.failed(why))
+            }
         })
     }
 

@@ -19,6 +19,7 @@ use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use shoal_env::{Env, Stream};
 use shoal_format::limits::SECTOR;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::nbd::{MAX_REQUEST, command};
 use shoal_format::release::Release;
 use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
@@ -70,11 +71,12 @@ struct Store {
     clogs: Arc<Clogs>,
     /// As of the latest handshake.
     release: Mutex<Release>,
+    key: Mutex<Option<KeyId>>,
 }
 
 impl Store {
     fn new(env: &Env, name: &str, connect: Connect, is_witness: bool) -> Arc<Self> {
-        let (seen, written, clogs, release) = Default::default();
+        let (seen, written, clogs, release, key) = Default::default();
         Arc::new(Self {
             env: env.clone(),
             name: name.into(),
@@ -84,6 +86,7 @@ impl Store {
             written,
             clogs,
             release,
+            key,
         })
     }
 
@@ -182,6 +185,14 @@ impl Disk for NbdDisk {
 
     fn release(&self) -> Option<Release> {
         Some(self.store.release.lock().clone())
+    }
+
+    fn key(&self) -> Option<KeyId> {
+        *self.store.key.lock()
+    }
+
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        Ok(self.ask(Control::Revoke(keys.into())).await?.revoked)
     }
 
     fn failure(&self) -> Option<Error> {

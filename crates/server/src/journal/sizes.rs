@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use shoal_format::catalog::{Body, Catalog, Segment, SortedFile};
-use shoal_format::features::{RESERVE, SCRUB};
+use shoal_format::features::{KEYS, RESERVE, SCRUB};
 use shoal_format::record::{Record, Run};
 use shoal_format::state::State;
 use shoal_format::{CommitNo, codec};
@@ -178,6 +178,7 @@ impl Scales {
             + features.totals().map_or(0, |totals| totals.most_bytes())
             + features.state_bytes(SCRUB)
             + AWAY_BYTES * away.len() as u64
+            + features.state_bytes(KEYS)
             + WARDEN_BYTES * wardens.len() as u64;
         let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);
         Sizes {

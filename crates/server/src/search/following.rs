@@ -160,6 +160,7 @@ impl Follower {
         };
         let (threads, apart) = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
         let resident = Resident::new(env, settings, apart, state.catalog.last_commit);
+        crate::keys::heed(env, &state);
         let mut publisher = Publisher::new(*state, last_batch.end, env.now());
         let role = Role::Follower(
             Freshness::new(last_batch.end),
@@ -193,6 +194,7 @@ impl Follower {
             // Nobody may take the copy while it is between two places.
             let mut latest = self.followed.0.lock();
             *latest = None;
+            crate::keys::observe(env, &batch.records);
             publisher.publish(&batch.records, batch.place.end, env.now()).map_err(io::Error::other)?;
             *latest = Some((publisher.reader(), batch.place.clone(), term));
             if batch.records.iter().any(|it| matches!(it, Record::Merged { .. } | Record::Compacted { .. })) {

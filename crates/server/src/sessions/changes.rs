@@ -14,6 +14,7 @@ use super::Parts;
 pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
+        Order::Keys(order) => parts.keys.obey(order).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,
         Order::GiveUp(listed) => parts.merger.give_up(&listed).await,

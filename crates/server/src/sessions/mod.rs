@@ -54,6 +54,7 @@ pub struct Parts {
     pub merger: Arc<Merger>,
     pub compactor: Arc<Compactor>,
     pub reporter: Arc<Reporter>,
+    pub keys: Arc<crate::keys::KeyKeeper>,
     pub searches: Arc<Searches>,
     pub snapshotter: Arc<Snapshotter>,
     pub accountant: Arc<Accountant>,
@@ -75,6 +76,7 @@ pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future
 
 async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
+    let key = shoal_env::peer_key(&stream);
     let (release, (mut reader, outbox, writing)) =
         env.timeout(patience, shoal_env::handshake::as_server(env, stream)).await??;
     let mut writing = Box::pin(writing);
@@ -82,11 +84,12 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         let hello = reader.read_bytes_with(|| outbox.send(&Greeting::Working));
         greet(parts, release, &env.timeout(patience, hello).await??, &outbox).await
     };
-    let (peer, _entry) = tokio::select! {
+    let (peer, entry) = tokio::select! {
         biased;
         greeted = greeting => greeted?.unzip(),
         written = &mut writing => return written,
     };
+    entry.iter().for_each(|entry| entry.note_key(key));
     let peer = match (peer, parts.searches.clone()) {
         (Some(Peer::Searcher(who)), searches) => {
             return search::serve(searches, who, reader, outbox, writing).await;

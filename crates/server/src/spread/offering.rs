@@ -86,12 +86,14 @@ impl Offer {
             volume.open_all_beside(Access::Observer).await.map(|prompt_volume| [volume, prompt_volume])
         };
         let volumes = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
+        crate::keys::heed(env, &state);
         let mut publisher = Publisher::new(state, JournalPos(0), env.now());
         outbox.send(&Report::Ready);
         let mut next_word = async || env.timeout(2 * settings.lease, reader.read()).await?;
         let (map, place) = loop {
             match next_word().await? {
                 Word::Batch(batch) => {
+                    crate::keys::observe(env, &batch);
                     drop(publisher.publish(&batch, JournalPos(0), env.now()).map_err(broken)?)
                 }
                 Word::Begin { map, place } if map.is_sound() && place < map.servers.len() => {
@@ -114,6 +116,7 @@ impl Offer {
                 match next_word().await? {
                     Word::Batch(batch) => {
                         publisher.publish(&batch, JournalPos(0), env.now()).map_err(broken)?;
+                        crate::keys::observe(env, &batch);
                         server.observe(&batch);
                     }
                     Word::Round { silent, last_disk } => {

@@ -3,13 +3,14 @@
 //! Every lasting connection is entered in [`Peers`] before it is answered. One mutex covers both that and the decision to
 //! upgrade, so an older process either prevents the upgrade or is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, Instant};
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
 use shoal_format::status::{Process, Role};
 use shoal_format::wire::Objection;
@@ -22,7 +23,7 @@ use crate::view;
 /// Those that a refusal names.
 const NAMED: usize = 3;
 
-/// The releases of the processes that are connected to the leader.
+/// The releases and the keys of the processes that are connected to the leader.
 pub struct Peers {
     env: Env,
     settings: Settings,
@@ -37,7 +38,13 @@ struct Table {
     /// Nobody older is let in.
     least: Release,
     last_serial: u64,
-    connections: BTreeMap<u64, (Release, Option<Who>)>,
+    connections: BTreeMap<u64, Connection>,
+}
+
+struct Connection {
+    release: Release,
+    who: Option<Who>,
+    key: Option<KeyId>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +59,11 @@ pub struct Entry(Arc<Peers>, u64);
 
 impl Entry {
     pub fn identify(&self, who: Who) {
-        self.0.table.lock().connections.entry(self.1).and_modify(|entry| entry.1 = Some(who));
+        self.0.table.lock().connections.entry(self.1).and_modify(|entry| entry.who = Some(who));
+    }
+
+    pub fn note_key(&self, key: Option<KeyId>) {
+        self.0.table.lock().connections.entry(self.1).and_modify(|entry| entry.key = key);
     }
 
     pub fn withdraw(&self) {
@@ -87,7 +98,7 @@ impl Peers {
             return Err(table.least.clone());
         }
         table.last_serial += 1;
-        table.connections.insert(table.last_serial, (release, None));
+        table.connections.insert(table.last_serial, Connection { release, who: None, key: None });
         Ok(Entry(self.clone(), table.last_serial))
     }
 
@@ -96,21 +107,31 @@ impl Peers {
         self.list(&self.table.lock())
     }
 
+    pub fn nodes_with(&self, key: KeyId) -> BTreeSet<Incarnation> {
+        let node = |it: &Connection| match it.who {
+            Some(Who::Node(who)) if it.key == Some(key) => Some(who),
+            _ => None,
+        };
+        self.table.lock().connections.values().filter_map(node).collect()
+    }
+
     fn list(&self, table: &Table) -> Vec<Process> {
-        let process = |role, name: &str, release| Process { role, name: name.into(), release };
-        let known = table.connections.values().filter_map(|(release, who)| Some((who.as_ref()?, release)));
+        let process = |role, name: &str, release, key| Process { role, name: name.into(), release, key };
+        let known = table.connections.values().filter_map(|it| Some((it.who.as_ref()?, it)));
         let known = BTreeMap::from_iter(known);
         let stores = self.volume.disks().filter(|disk| disk.release().is_some());
-        let mut all = Vec::from_iter(stores.map(|disk| process(Role::Store, disk.name(), disk.release())));
-        all.push(process(Role::Server, &self.address, Some(self.env.release())));
-        for (who, release) in &known {
+        let mut all =
+            Vec::from_iter(stores.map(|disk| process(Role::Store, disk.name(), disk.release(), disk.key())));
+        all.push(process(Role::Server, &self.address, Some(self.env.release()), self.env.own_key()));
+        for (who, it) in &known {
             if let Who::Standby(address) = who {
-                all.push(process(Role::Server, address, Some((*release).clone())));
+                all.push(process(Role::Server, address, Some(it.release.clone()), it.key));
             }
         }
         let accounts = &self.published.read().state.accounts;
         all.extend(accounts.open_nodes().map(|(who, member)| {
-            process(Role::Node, &member.name, known.get(&Who::Node(who)).copied().cloned())
+            let it = known.get(&Who::Node(who));
+            process(Role::Node, &member.name, it.map(|it| it.release.clone()), it.and_then(|it| it.key))
         }));
         all
     }
@@ -139,11 +160,7 @@ impl Peers {
             let table = &mut *self.table.lock();
             check_alike(&self.list(table), wanted)?;
             let ours = env.release();
-            if table
-                .connections
-                .values()
-                .any(|(release, who)| who.is_none() && release.protocol < ours.protocol)
-            {
+            if table.connections.values().any(|it| it.who.is_none() && it.release.protocol < ours.protocol) {
                 let why = "a process of an older release is joining".into();
                 return Err(Objection { why, may_pass: true });
             }

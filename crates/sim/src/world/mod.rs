@@ -106,6 +106,8 @@ pub struct World {
     network: Mutex<Network>,
     /// What a process that starts on each machine says that it runs, if not this release.
     pub installed: Mutex<BTreeMap<Machine, Release>>,
+    /// The key that it has, if not the cluster's. If this is empty, no process has any.
+    pub keys: Mutex<BTreeMap<Machine, shoal_format::machine_keys::KeyId>>,
 }
 
 struct State {
@@ -161,6 +163,7 @@ impl World {
             state,
             network: Mutex::default(),
             installed: Mutex::default(),
+            keys: Mutex::default(),
         });
         let mut steps = 0;
         log::enter(seed);

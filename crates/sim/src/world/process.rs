@@ -12,9 +12,11 @@ use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
-use shoal_env::{Env, Host, Instant, Lane, Listener, Mark, Marks, Milestone, Side, Stream};
+use shoal_env::{Env, Host, Instant, Lane, Listener, Mark, Marks, Milestone, Revocations, Side, Stream};
 use shoal_format::Timestamp;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Machine, Task, World, nanos, net};
 
@@ -36,6 +38,8 @@ pub struct Process {
     pub(super) world: Arc<World>,
     me: Weak<Process>,
     release: Release,
+    key: Option<KeyId>,
+    revocations: Arc<Revocations>,
     marks: Arc<Marks>,
     witness: Box<dyn Fn(Milestone) + Send + Sync>,
     /// Its clock's reading at the start of the world, and its thousandths for each true second.
@@ -72,6 +76,8 @@ impl World {
             world: self.clone(),
             me: me.clone(),
             release: self.installed.lock().get(&machine).cloned().unwrap_or_else(Release::ours),
+            key: self.keys.lock().get(&machine).copied(),
+            revocations: Arc::default(),
             marks: Arc::default(),
             witness: Box::new(witness),
             epoch: self.draw(|random| random.random_range(1..1 << 50)),
@@ -232,8 +238,27 @@ impl Host for Process {
         Ok(net::listen(&self.arc(), address))
     }
 
-    async fn secure(&self, stream: Stream, _: Side) -> io::Result<Stream> {
-        Ok(stream)
+    /// Each end is taken at its word. Zero is the cluster's key.
+    async fn authenticate(&self, mut stream: Stream, _: Side) -> io::Result<(Stream, Option<KeyId>)> {
+        if !self.has_keys() {
+            return Ok((stream, None));
+        }
+        stream.write_u64(self.key.map_or(0, |key| key.0)).await?;
+        stream.flush().await?;
+        let theirs = stream.read_u64().await?;
+        Ok((stream, (theirs != 0).then_some(KeyId(theirs))))
+    }
+
+    fn has_keys(&self) -> bool {
+        !self.world.keys.lock().is_empty()
+    }
+
+    fn own_key(&self) -> Option<KeyId> {
+        self.key
+    }
+
+    fn revocations(&self) -> &Arc<Revocations> {
+        &self.revocations
     }
 
     fn witness(&self, milestone: Milestone) {
