@@ -48,8 +48,9 @@ fn a_machine_is_shut_out_under_load_and_stays_out_when_all_restart() {
     cluster.refuses(&format!("shoal status {lost}"), 1, "key has been revoked");
     cluster.ok("shoal up --dir D");
     let qemu = |keys: &str| {
-        let port = "$(grep -o '127.0.0.1:[0-9]*' D/shoal.toml | head -n 1 | cut -d: -f2)";
-        let image = format!("driver=nbd,host=127.0.0.1,port={port},tls-creds=k,tls-hostname=shoal");
+        let status = cluster.status();
+        let (host, port) = status["disks"][0]["address"].as_str().unwrap().split_once(':').unwrap();
+        let image = format!("driver=nbd,host={host},port={port},tls-creds=k,tls-hostname=shoal");
         let object = format!("tls-creds-x509,id=k,endpoint=client,dir={keys}");
         format!("qemu-img info --object {object} --image-opts {image} 2>&1")
     };
@@ -67,11 +68,11 @@ fn a_machine_is_shut_out_under_load_and_stays_out_when_all_restart() {
 
 #[test]
 fn stores_and_servers_run_on_their_own_keys_and_bad_input_changes_nothing() {
-    let cluster = Scratch::up("--nodes 1 --servers 1 --size 2GiB");
+    let cluster = Scratch::up("--nodes 1 --servers 1 --size 2GiB --set leader_timeout=1h");
     let own = issue(&cluster, "own");
     let (_store, address) = cluster.store("added", "256MiB", "--keys own");
     cluster.ok(&format!("shoal add-disk {own} {address}"));
-    let _server =
+    let mut server =
         cluster.daemon("server", &format!("server {} --listen 127.0.0.1:0", issue(&cluster, "other")));
     eventually(|| listed(&cluster, "other")["used_by"][0].is_string().then_some(()));
     assert_eq!(listed(&cluster, "own")["used_by"][0], format!("store {address}"));
@@ -101,4 +102,6 @@ fn stores_and_servers_run_on_their_own_keys_and_bad_input_changes_nothing() {
     issue(&foreign, "own");
     cluster.ok(&format!("cp -a {} foreign; cp own/ca-cert.pem foreign", foreign.path("own").display()));
     assert!(!cluster.run("shoal status --config D/shoal.toml --keys foreign").status.success());
+    assert!(server.stop());
+    cluster.down_and_check();
 }
