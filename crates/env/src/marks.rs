@@ -17,6 +17,10 @@ pub enum Mark {
     /// A disk answered a read with an error.
     ReadError,
     HandshakeEvicted,
+    /// What a node has served, snapshots included.
+    FileRead,
+    FileBytesRead,
+    SearchServed,
 
     // In the server.
     ElectionWon,

@@ -28,6 +28,8 @@ pub const SCRUB: &str = "scrub";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// Inodes may have [flags](crate::flags).
+pub const FLAGS: &str = "flags";
 /// Some machine has been issued [its own key](crate::machine_keys).
 pub const KEYS: &str = "keys";
 /// A silent node may [forfeit](crate::forfeit) locks.
@@ -36,7 +38,7 @@ pub const FORFEITS: &str = "forfeits";
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, KEYS, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FLAGS, FORFEITS, KEYS, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

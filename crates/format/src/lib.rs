@@ -11,6 +11,7 @@ pub mod extent;
 pub mod features;
 pub mod file_lock;
 pub mod filter;
+pub mod flags;
 pub mod follow;
 pub mod forfeit;
 mod frame;

@@ -128,6 +128,16 @@ pub struct MemberStatus {
     pub commits: u64,
     /// In this term.
     pub committed: Committed,
+    /// As of its last heartbeat. `None` until this leader has had one.
+    pub served: Option<Served>,
+}
+
+/// What a node has done since its process started, of which no commit tells.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Served {
+    pub reads: u64,
+    pub read_bytes: u64,
+    pub searches: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

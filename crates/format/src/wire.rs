@@ -119,6 +119,8 @@ pub enum Order {
     /// Start a pass of the scrub, unless one is under way.
     Scrub,
     Keys(crate::machine_keys::KeyOrder),
+    /// Turn on [`FLAGS`](crate::features::FLAGS).
+    AllowFlags,
 }
 
 /// Why an order isn't carried out.
@@ -345,11 +347,15 @@ pub enum Notice {
     Overwriting(Range<u64>),
 }
 
-/// A file can't have both at once.
+/// A file can't be run and written at once, nor be protected while it may be mapped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Use {
     Running,
     Writing,
+    /// Writing, by a descriptor that could be mapped for it.
+    Mapping,
+    /// Making it immutable.
+    Protecting,
 }
 
 impl Notice {
@@ -463,7 +469,7 @@ pub struct Ticket {
 pub enum Call {
     /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.
-    Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
+    Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool, served: crate::status::Served },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.
     Commit(Commit, Vec<Progress>, DirectoryChanges, Vec<(Ino, u64)>),

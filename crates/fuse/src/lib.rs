@@ -21,6 +21,7 @@ mod credentials;
 mod droppers;
 mod endless;
 mod entrance;
+mod flags;
 mod former_ends;
 mod fusermount;
 mod gates;

@@ -206,7 +206,15 @@ impl State {
         self.help_to_upgrade();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
-        self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
+        self.link.call(
+            Call::Heartbeat {
+                stamped,
+                urgent: !self.has_lease(now),
+                has_unsafe_sendfile,
+                served: self.served(),
+            },
+            now,
+        )
     }
 
     /// Without a `need`, we hold `keys` already.
@@ -373,9 +381,14 @@ impl State {
 impl Core {
     /// Gets news that is no older than this call, from a server that still leads.
     pub async fn refresh(&self) -> Result<()> {
-        self.call(Call::Heartbeat { stamped: Vec::new(), urgent: true, has_unsafe_sendfile: false })
-            .await
-            .map(drop)
+        self.call(Call::Heartbeat {
+            stamped: Vec::new(),
+            urgent: true,
+            has_unsafe_sendfile: false,
+            served: self.with(|state| state.served()),
+        })
+        .await
+        .map(drop)
     }
 
     /// A call that means the same whichever incarnation makes it.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use shoal_env::{Instant, Mark, Spell, Timings, Turn};
+use shoal_format::status::Served;
 use shoal_format::wire::News;
 use strum::{EnumCount, EnumIter, IntoStaticStr};
 use tracing::{info, warn};
@@ -83,8 +84,15 @@ impl State {
     pub fn count_search<T>(&mut self, began: &mut Option<Instant>, outcome: &Result<T>) {
         self.meters.search_retries += u64::from(matches!(outcome, Err(Error::Retry)));
         if let Some(began) = began.take_if(|_| outcome.is_ok()) {
+            self.env.mark(Mark::SearchServed);
             self.meters.searches.add(self.env.now() - began);
         }
+    }
+
+    pub fn served(&self) -> Served {
+        let [reads, read_bytes, searches] =
+            [Mark::FileRead, Mark::FileBytesRead, Mark::SearchServed].map(|mark| self.env.marks().get(mark));
+        Served { reads, read_bytes, searches }
     }
 
     /// Whether the whole process has just overslept. Word of a fence may come before the heartbeat's timer.

@@ -74,6 +74,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
                     .and_then(|seat| seat.holder)
                     .is_some_and(|holder| roster.outboxes.contains_key(&holder)),
                 silent_s: seat.map_or(0.0, |seat| (now - seat.last_heard).as_secs_f64()),
+                served: seat.and_then(|seat| seat.served),
                 has_unsafe_sendfile: seat.is_some_and(|seat| seat.has_unsafe_sendfile),
                 commits: member.counter,
                 committed: published.tally.by_member.get(who).copied().unwrap_or_default(),

@@ -20,7 +20,17 @@ pub struct Rates {
     pub disk_read_bytes: f64,
     pub disk_written_bytes: f64,
     pub disk_flushes: f64,
-    pub by_member: BTreeMap<Incarnation, Work>,
+    pub by_member: BTreeMap<Incarnation, MemberRates>,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct MemberRates {
+    #[serde(flatten)]
+    pub committed: Work,
+    /// Of files, from the node's cache too.
+    pub reads: f64,
+    pub read_bytes: f64,
+    pub searches: f64,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize)]
@@ -54,11 +64,19 @@ impl Rates {
             let both = then.traffic.iter().zip(&now.traffic).filter_map(|(then, now)| then.zip(*now));
             both.map(|(then, now)| rate(count(&then), count(&now))).sum()
         };
-        let before: BTreeMap<_, _> = then.members.iter().map(|it| (it.incarnation, it.committed)).collect();
-        // A member's tally ends when it is closed.
-        let by_member = now.members.iter().filter(|member| member.committed.commits > 0).map(|member| {
-            let then = before.get(&member.incarnation).copied().unwrap_or_default();
-            (member.incarnation, work(then, member.committed))
+        let before: BTreeMap<_, _> = then.members.iter().map(|it| (it.incarnation, it)).collect();
+        let by_member = now.members.iter().map(|member| {
+            let then = before.get(&member.incarnation);
+            // A member's tally ends when it is closed.
+            let committed = then.map(|then| then.committed).filter(|_| member.committed.commits > 0);
+            let (then, now) = then.and_then(|then| then.served).zip(member.served).unwrap_or_default();
+            let rates = MemberRates {
+                committed: work(committed.unwrap_or_default(), member.committed),
+                reads: rate(then.reads, now.reads),
+                read_bytes: rate(then.read_bytes, now.read_bytes),
+                searches: rate(then.searches, now.searches),
+            };
+            (member.incarnation, rates)
         });
         Some(Self {
             committed: work(then.committed, now.committed),

@@ -14,20 +14,28 @@ use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparklin
 use shoal_format::status::{Backlog, Limit, MemberStatus, Status};
 
 use super::Watch;
-use super::rates::{Rates, Work};
+use super::rates::{MemberRates, Rates};
 use crate::status::State;
 use crate::status::words::{self, bytes, count, time};
 
 /// From this width on, waits and fences go beside the members, and not above them.
-const WIDE: u16 = 150;
-/// Its heading, its rate, and how that is put.
-type Column = (&'static str, fn(&Work) -> f64, fn(f64) -> String);
-/// The columns that members can be sorted by, after their names.
-const COLUMNS: [Column; 4] = [
-    ("files/s", |work| work.files, count),
-    ("tags/s", |work| work.tag_changes, count),
-    ("data/s", |work| work.data_bytes, |rate| bytes(rate as u64)),
-    ("commits/s", |work| work.commits, |rate| format!("{rate:.1}")),
+const WIDE: u16 = 162;
+const ROOMY: u16 = 96;
+/// Its heading, its rate, how that is put, and its width.
+type Column = (&'static str, fn(&MemberRates) -> f64, fn(f64) -> String, u16);
+/// The columns that members can be sorted by, after their names. The last is left out of a table narrower than [`ROOMY`].
+const COLUMNS: [Column; 6] = [
+    ("files/s", |work| work.committed.files, count, 8),
+    ("tags/s", |work| work.committed.tag_changes, count, 7),
+    ("data/s", |work| work.committed.data_bytes, |rate| bytes(rate as u64), 10),
+    ("read/s", |work| work.read_bytes, |rate| bytes(rate as u64), 10),
+    (
+        "search/s",
+        |work| work.searches,
+        |rate| if rate < 10.0 { format!("{rate:.1}") } else { count(rate) },
+        9,
+    ),
+    ("commits/s", |work| work.committed.commits, |rate| format!("{rate:.1}"), 10),
 ];
 
 /// What the keys have chosen.
@@ -35,6 +43,8 @@ const COLUMNS: [Column; 4] = [
 pub struct View {
     /// Of [`COLUMNS`], or one past them for the name.
     order: usize,
+    /// How many of those fit.
+    columns: usize,
     scrolled: usize,
     /// How many members fit.
     page: usize,
@@ -50,7 +60,7 @@ impl View {
             KeyCode::End => usize::MAX,
             KeyCode::Home => 0,
             KeyCode::Char('s') => {
-                self.order = (self.order + 1) % (COLUMNS.len() + 1);
+                self.order = (self.order + 1) % (self.columns + 1);
                 0
             }
             _ => self.scrolled,
@@ -93,11 +103,15 @@ impl View {
                 .and_then(|rates| rates.by_member.get(&member.incarnation).copied())
                 .unwrap_or_default()
         };
+        self.columns = COLUMNS.len() - usize::from(area.width < ROOMY);
+        self.order = self.order.min(self.columns);
+        let columns = &COLUMNS[..self.columns];
         let mut members: Vec<_> =
             watch.status().members.iter().map(|member| (member, work(member))).collect();
         members.sort_by(|(a, a_work), (b, b_work)| {
-            let by_work =
-                COLUMNS.get(self.order).map(|(_, rate, _)| rate(b_work).abs().total_cmp(&rate(a_work).abs()));
+            let by_work = columns
+                .get(self.order)
+                .map(|(_, rate, ..)| rate(b_work).abs().total_cmp(&rate(a_work).abs()));
             // The shorter name first, so that node-9 comes before node-10.
             let by_name = (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name));
             State::of(b).cmp(&State::of(a)).then(by_work.unwrap_or(Ordering::Equal)).then(by_name)
@@ -107,7 +121,8 @@ impl View {
         let shown = self.scrolled..members.len().min(self.scrolled + self.page);
 
         let rows = members[shown.clone()].iter().map(|(member, work)| {
-            let figures = COLUMNS.map(|(_, rate, unit)| Line::from(unit(rate(work))).right_aligned());
+            let figures =
+                columns.iter().map(|(_, rate, unit, _)| Line::from(unit(rate(work))).right_aligned());
             let cells = [words::name(&member.name).into()].into_iter().chain(figures);
             let colour = match State::of(member) {
                 State::Live => Color::Reset,
@@ -120,10 +135,12 @@ impl View {
             Line::from(if column == self.order { format!("▼{name}") } else { name.into() })
         };
         let figures =
-            COLUMNS.iter().enumerate().map(|(column, (name, ..))| heading(column, name).right_aligned());
-        let header = [heading(COLUMNS.len(), "name")].into_iter().chain(figures).chain([" state".into()]);
+            columns.iter().enumerate().map(|(column, (name, ..))| heading(column, name).right_aligned());
+        let header = [heading(columns.len(), "name")].into_iter().chain(figures).chain([" state".into()]);
         let longest = members.iter().map(|(member, _)| member.name.len() as u16).fold(8, u16::max);
-        let widths = [longest.min(area.width.saturating_sub(62).max(8)), 8, 7, 10, 10, 22].map(Length);
+        let widths = columns.iter().map(|column| column.3).chain([22]);
+        let rest = area.width.saturating_sub(widths.clone().map(|width| width + 1).sum());
+        let widths = [longest.min(rest.max(8))].into_iter().chain(widths).map(Length);
         let title = format!("Members {}-{} of {}", shown.end.min(shown.start + 1), shown.end, members.len());
         let keys = Line::from(" s sort  ↑↓ scroll  q quit ").dim().right_aligned();
         let table =

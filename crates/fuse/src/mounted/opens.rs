@@ -46,9 +46,9 @@ fn serial_of(handle: FileHandle) -> u64 {
 }
 
 fn use_of(handle: FileHandle) -> Option<Use> {
-    [(RUNS, Use::Running), (WRITES, Use::Writing)]
+    [(RUNS, Use::Running), (READS | WRITES, Use::Mapping), (WRITES, Use::Writing)]
         .into_iter()
-        .find(|(bit, _)| has(handle, *bit))
+        .find(|(bits, _)| handle.0 & bits == *bits)
         .map(|it| it.1)
 }
 
@@ -199,7 +199,8 @@ impl Mounted {
         let wanted = match flags & libc::O_ACCMODE {
             _ if flags & FOR_RUNNING != 0 => Use::Running,
             libc::O_RDONLY => return Ok(None),
-            _ => Use::Writing,
+            libc::O_WRONLY => Use::Writing,
+            _ => Use::Mapping,
         };
         // The kernel stops counting a writer as it is closed, though it may be mapped.
         if wanted == Use::Running && Box::pin(self.twins.lingers(self.node.env(), ino, writes)).await {

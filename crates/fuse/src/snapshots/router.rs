@@ -120,6 +120,10 @@ impl Filesystem for Router {
                 |packet| reply.ioctl(0, &packet));
         } else if is_ours(top) {
             self.control(request, ino(top), handle, command, packet.to_vec(), reply);
+        } else if crate::flags::is_ours(command) {
+            let (asker, packet) = (Asker::of(request), packet.to_vec());
+            answer!(self, request, reply, |fs| crate::flags::answer(&fs.mounted.node, asker, ino(top), command, &packet, room).await,
+                |packet| reply.ioctl(0, &packet));
         } else {
             self.live.ioctl(request, top, handle, flags, command, packet, room, reply);
         }

@@ -320,6 +320,7 @@ impl Actor {
     /// For taking a name of `file` out of `dir`.
     pub(super) fn check_removal(&self, txn: &Txn, dir: &File, file: &File) -> Step<()> {
         self.check_adding(txn, dir)?;
+        file.check_mutable()?;
         if dir.mode & STICKY == 0
             || [dir.uid, file.uid].contains(&self.uid)
             || self.is_vouched_for(txn, dir)? && self.is_vouched_for(txn, file)?

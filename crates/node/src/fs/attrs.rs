@@ -216,7 +216,8 @@ impl Node {
     ) -> Result<Attr> {
         let effect = if set.size.is_some() { Effect::Deletes } else { Effect::Adds };
         self.change_file_for(set.size.map(|_| ino), ino, effect, |txn, file| {
-            let (set, now) = (judge(txn, file)?, txn.wall_time());
+            file.touch(txn)?;
+            let (set, now) = (judge(txn, file)?, file.ctime);
             if let Some(size) = set.size {
                 file.check_not_running(txn)?;
                 self.before_overwriting(txn, ino, size.min(file.size)..size.max(file.size))?;
@@ -242,7 +243,6 @@ impl Node {
             (file.uid, file.gid) = (set.uid.unwrap_or(file.uid), set.gid.unwrap_or(file.gid));
             (file.atime, file.mtime) =
                 (set.atime.map_or(file.atime, time), set.mtime.map_or(file.mtime, time));
-            file.ctime = now;
             if set.size.is_some() {
                 file.check_growth(txn)?;
             }

@@ -88,13 +88,14 @@ impl Tagger {
         } else if !self.writes_everything {
             self.check(txn, &file, Caller::WRITE)?;
         }
+        file.check_mutable()?;
         let mut is_changed = false;
         for (name, value) in xattrs {
             is_changed |= value.is_some() || file.xattr(txn, name)?.is_some();
             file.put_xattr(txn, name, value.as_deref())?;
         }
         if is_changed {
-            file.ctime = txn.wall_time();
+            file.touch(txn)?;
             file.store(txn)?;
         }
         Ok(())

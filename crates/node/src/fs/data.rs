@@ -71,7 +71,8 @@ pub struct KeptLock {
 impl File {
     fn touch_contents(&mut self, txn: &mut Txn) -> Step<()> {
         self.check_regular()?;
-        (self.mtime, self.ctime) = (txn.wall_time(), txn.wall_time());
+        self.touch(txn)?;
+        self.mtime = self.ctime;
         // The kernel leaves this to us, since writes pass by its cache.
         self.put_xattr(txn, b"security.capability", None).map(drop)
     }
@@ -313,7 +314,13 @@ impl Node {
                 file.write(txn, offset, &data)
             }
         });
-        writing.await.inspect_err(|why| self.note_lost_store(ino, why))
+        writing.await.inspect_err(|why| {
+            self.note_lost_store(ino, why);
+            // It was made immutable while this node had no lease. Its pages must not go on showing the store.
+            if *why == Error::NotPermitted {
+                self.core.with(|state| state.revoke_twin(ino));
+            }
+        })
     }
 
     /// Copies up to `len` bytes, and gives how many. Like `write`, it may do fewer than it could.

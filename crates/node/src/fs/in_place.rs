@@ -66,7 +66,8 @@ impl Node {
                 // A turn may be waiting for a fault, and that for a merge.
                 txn.passes_queue = true;
                 txn.join_turn(ino);
-                let size = File::load(txn, ino, Intent::Write)?.size;
+                let file = File::load(txn, ino, Intent::Write)?;
+                let size = file.check_mutable().map(|()| file.size)?;
                 txn.look_for_missed_writes(ino);
                 txn.wait_for_onlookers(ino)?;
                 if let Change::Write(len) = change {

@@ -15,6 +15,7 @@ mod data;
 mod descent;
 mod file;
 mod foresight;
+mod immutable;
 mod in_place;
 mod listing;
 mod long_items;

@@ -73,7 +73,7 @@ impl File {
 
     /// Takes away one of the file's names, whose entry the caller removes, and stores or deletes it.
     pub fn unname(mut self, txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<()> {
-        self.ctime = txn.wall_time();
+        self.touch(txn)?;
         if self.nlink > 1 && !self.is_dir() {
             self.leave(txn, dir)?;
             let link = if self.parent == dir && *self.name == *name {
@@ -264,7 +264,8 @@ impl Node {
                     txn.reshapes = true;
                 }
             }
-            (file.nlink, file.ctime) = (file.nlink + 1, txn.wall_time());
+            file.touch(txn)?;
+            file.nlink += 1;
             parent.stamp(txn, 0)?;
             txn.put(key, &file.entry())?;
             file.store(txn)?;

@@ -341,6 +341,8 @@ impl Node {
                 }
                 plan.sectors[place] = sector;
             }
+            core.env.mark(shoal_env::Mark::FileRead);
+            core.env.marks().add(shoal_env::Mark::FileBytesRead, plan.bytes.end - plan.bytes.start);
             return Ok(plan.answer());
         }
     }

@@ -207,6 +207,6 @@ fn relocate(txn: &mut Txn, ino: Ino, from: Place, (dir, name): (&File, &[u8])) -
     if file.is_dir() {
         txn.announce(State::announce_move, ino);
     }
-    file.ctime = txn.wall_time();
+    file.touch(txn)?;
     file.store(txn)
 }

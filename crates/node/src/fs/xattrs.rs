@@ -260,6 +260,7 @@ impl Node {
         let effect = if value.is_some() { Effect::Adds } else { Effect::Deletes };
         let changing = self.core.transact(effect, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
+            file.touch(txn)?;
             actor.check_xattr(txn, &file, name, value.is_some())?;
             txn.touched_by = name.starts_with(b"user.").then_some((ino, actor.thread));
             let may_drop = name == ACCESS_ACL && value.is_some() && file.mode & SET_GID != 0;
@@ -273,7 +274,6 @@ impl Node {
                 Existing::Forbidden if file.xattr(txn, name)?.is_some() => return Err(Error::Exists.into()),
                 _ => file.set_xattr(txn, name, value)?,
             }
-            file.ctime = txn.wall_time();
             file.store(txn)
         });
         changing.await

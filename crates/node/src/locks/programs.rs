@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use shoal_env::Lane;
+use shoal_format::flags::Protection;
 use shoal_format::wire::{Call, Notice, Reply, Ticket, Use};
 use shoal_format::{Ino, Key, KeyRange};
 
@@ -33,6 +34,8 @@ pub struct Programs {
     idle: BTreeSet<Ino>,
     /// How often we may have missed notices.
     gaps: u64,
+    /// It is known to have that feature.
+    pub volume_has_flags: bool,
 }
 
 impl Programs {
@@ -67,7 +70,7 @@ impl Counts {
     }
 
     fn has(&self, what: (Ino, Use)) -> bool {
-        self.0.contains_key(&what)
+        self.0.contains_key(&what) || what.1 == Use::Writing && self.0.contains_key(&(what.0, Use::Mapping))
     }
 }
 
@@ -93,10 +96,14 @@ impl State {
         if wanted == Use::Running {
             self.programs.idle.remove(&ino);
         }
-        let other = (ino, if wanted == Use::Running { Use::Writing } else { Use::Running });
+        let other = match wanted {
+            Use::Running => (ino, Use::Writing),
+            Use::Writing | Use::Mapping => (ino, Use::Running),
+            Use::Protecting => (ino, Use::Mapping),
+        };
         self.programs.users.has(other)
             || self.programs.askers.has(other)
-            || wanted == Use::Running && self.is_written_through_ring(ino)
+            || matches!(wanted, Use::Running | Use::Protecting) && self.is_written_through_ring(ino)
     }
 
     pub(super) fn answer_use(&mut self, ticket: Ticket, wanted: Use) {
@@ -144,22 +151,35 @@ impl Node {
 
     /// The same, with `pages_of` as for [`Core::transact_for`].
     pub(crate) async fn begin_use_for(&self, pages_of: Option<Ino>, ino: Ino, wanted: Use) -> Result<Using> {
-        if wanted == Use::Writing {
+        if wanted != Use::Running {
             self.core.check_writable().await?;
         }
         let what = (ino, wanted);
         let note = match wanted {
             Use::Running => |state: &mut State, ino| state.programs.askers.add((ino, Use::Running)),
             Use::Writing => |state: &mut State, ino| state.programs.askers.add((ino, Use::Writing)),
+            Use::Mapping => |state: &mut State, ino| state.programs.askers.add((ino, Use::Mapping)),
+            Use::Protecting => return Err(Error::Invalid("that use doesn't last")),
         };
         let opening = self.core.transact_for(pages_of, Effect::Reads, |txn| {
             let file = File::load_to_open(txn, ino)?;
+            if wanted != Use::Running {
+                file.check_mutable()?;
+            }
             txn.open(ino)?;
             txn.afterwards(note, ino);
-            Ok((file.was_executable || wanted == Use::Running, txn.state.programs.gaps))
+            Ok((file.was_executable || wanted == Use::Running, txn.state.programs.gaps, file.protection()))
         });
-        let (is_program, gaps) = opening.await?;
+        let (is_program, gaps, protection) = opening.await?;
         let mut using = Using { core: self.core.clone(), what, is_granted: false };
+        if wanted == Use::Mapping && protection != Protection::None {
+            // Its question may have passed us already.
+            let is_pending = |it| matches!(it, Protection::Pending(_));
+            let calling_off = self.change_protection(ino, Effect::Deletes, is_pending, Protection::None);
+            if Box::pin(calling_off).await? == Protection::Immutable {
+                return Err(Error::NotPermitted);
+            }
+        }
         if is_program && self.is_used_otherwise(ino, wanted).await? {
             return Err(Error::TextBusy);
         }
@@ -178,6 +198,15 @@ impl Node {
         });
         using.is_granted = true;
         Ok(using)
+    }
+
+    /// Whether any node, this one included, has it open in a way that allows stores.
+    pub(crate) async fn may_be_mapped(&self, ino: Ino) -> Result<bool> {
+        let is_here = || self.core.with(|state| state.is_in_the_way(ino, Use::Protecting));
+        if is_here() {
+            OptionFuture::from(self.core.with(|state| state.file_locks.catch_up_with(ino))).await;
+        }
+        Ok(is_here() || self.is_used_otherwise(ino, Use::Protecting).await?)
     }
 
     async fn is_used_otherwise(&self, ino: Ino, wanted: Use) -> Result<bool> {

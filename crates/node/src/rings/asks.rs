@@ -169,7 +169,7 @@ impl Ring {
                 }
                 Some(_) => return Err(Error::Denied.into()),
             }
-            file.ctime = now;
+            file.touch(txn)?;
             txn.reshapes |= matches!(call, Some(Call::Chmod { .. } | Call::Chown { .. }));
             file.store(txn)
         });

@@ -139,7 +139,7 @@ fn plan(
     // The kernel judged the directory as it was a moment ago.
     // A lease shows names: its bound is one, and its filter tells of the rest. So the maker must be allowed to list them.
     let may = applicant.may(txn, Caller::READ | Caller::WRITE | Caller::SEARCH, &parent)?;
-    if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
+    if !may || parent.is_immutable() || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }
     if !txn.state.quotas.lend(parent.label.tree, maker.uid) {

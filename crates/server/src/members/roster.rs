@@ -46,6 +46,7 @@ pub struct Seat {
     pub takings: u64,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
+    pub served: Option<shoal_format::status::Served>,
     /// How often the locks had moved when its fence was due although a follower lacked a size.
     pub moves_when_due: Option<u64>,
     /// Of the hello that `holder` began with.
@@ -65,6 +66,7 @@ impl Seat {
             takings: 0,
             forfeit: Forfeit::No,
             has_unsafe_sendfile: false,
+            served: None,
             moves_when_due: None,
             attempt: 0,
             long_hellos: 0,

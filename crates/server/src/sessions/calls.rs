@@ -21,13 +21,14 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served } => {
                 let now = parts.env.now();
                 self.with_roster(|roster| {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {
                         seat.last_heard = now;
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
+                        seat.served = seat.served.max(Some(served));
                     });
                 })?;
                 parts.locks.note_stamps(self.holder, stamped);

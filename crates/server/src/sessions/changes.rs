@@ -4,6 +4,7 @@
 use shoal_env::Mark;
 use shoal_format::Incarnation;
 use shoal_format::accounts::Standing;
+use shoal_format::features::FLAGS;
 use shoal_format::record::Record;
 use shoal_format::wire::{Objection, Order};
 use tracing::warn;
@@ -14,6 +15,11 @@ use super::Parts;
 pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
+        Order::AllowFlags if parts.published.read().state.features.has(FLAGS) => Ok(()),
+        Order::AllowFlags => {
+            let turning_on = parts.journal.append(Record::FeatureOn { name: FLAGS.into() });
+            turning_on.await.map_err(|why| Objection { why: why.0, may_pass: false })
+        }
         Order::Keys(order) => parts.keys.obey(order).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,

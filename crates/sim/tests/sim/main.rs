@@ -23,6 +23,7 @@ mod forfeits;
 mod fragments;
 mod freeing;
 mod helpers;
+mod immutable;
 mod keys;
 mod leases;
 mod listings;

@@ -54,6 +54,12 @@ scenarios! {
         a_seek_far_back_in_a_directory_is_exact: "--nodes 2 --servers 1",
         what_is_removed_while_open_can_still_be_looked_at: "--nodes 2",
     }
+    immutable {
+        no_call_on_any_node_changes_a_file_or_a_directory: "--nodes 2 --servers 2",
+        a_file_that_could_be_stored_to_is_busy: "--nodes 2 --servers 1 --set lease=1h",
+        a_store_on_a_node_that_was_not_heard_is_refused_at_its_sync: "--nodes 2 --servers 1",
+        a_program_under_shoal_run_is_refused_too: "--nodes 2 --servers 1 --set lease=1h",
+    }
     directories {
         a_listing_goes_on_from_its_offset_on_any_node_and_after_a_restart: "--nodes 3 --servers 1",
         an_offset_whose_name_has_gone_is_exact_or_refused: "--nodes 3 --servers 1",

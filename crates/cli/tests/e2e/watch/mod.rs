@@ -75,13 +75,7 @@ fn the_rates_add_up_to_what_was_written() {
         until [ $(wc -l < lines) -ge $((seen + 5)) ]; do sleep 0.05; done
         kill $!; head -n $((seen + 5)) lines");
     let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    let total = |rate: &str| {
-        let led_s = |line: &Value| line["status"]["led_s"].as_f64().unwrap();
-        let amount = |pair: &[Value]| {
-            Some(pair[1]["rates"].pointer(rate)?.as_f64()? * (led_s(&pair[1]) - led_s(&pair[0])))
-        };
-        lines.windows(2).filter_map(amount).sum::<f64>().round() as u64
-    };
+    let total = |rate: &str| total(&lines, rate);
     assert_eq!(["/files", "/tag_changes", "/data_bytes", "/searches"].map(total), [50, 7, 1 << 20, 1]);
     assert!(total("/disk_written_bytes") > 1 << 20);
     for member in lines[0]["status"]["members"].as_array().unwrap() {
@@ -90,6 +84,34 @@ fn the_rates_add_up_to_what_was_written() {
     }
     assert_eq!(cluster.ok("shoal top D/mnt/0 --json --every 1ms --count 3").lines().count(), 3);
     cluster.refuses("shoal top --dir D", 2, "--json");
+}
+
+#[test]
+fn each_nodes_reads_and_searches_add_up_too() {
+    let cluster = Scratch::up("--nodes 2 --servers 1");
+    let lines = cluster.ok(r#"head -c 1M /dev/urandom > D/mnt/0/file; shoal snapshot create D/mnt/0 s
+        shoal top --dir D --json --every 50ms > lines &
+        shown() { until head -n -1 lines | jq -se "any(.status.members | $1)" > /dev/null; do sleep 0.05; done; }
+        touch lines; shown 'all(.served)'
+        wc -l D/mnt/1/{file,file,.snapshots/s/file} > /dev/null
+        for i in 1 2 3; do shoal search D/mnt/0 k=v --count > /dev/null; done
+        shown 'any(.served.read_bytes >= 3145728) and any(.served.searches >= 3)'
+        kill $!; head -n -1 lines"#);
+    let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    for member in cluster.status()["members"].as_array().unwrap() {
+        let totals = ["read_bytes", "searches"]
+            .map(|rate| total(&lines, &format!("/by_member/{}/{rate}", member["incarnation"])));
+        assert_eq!(totals, if member["name"] == "node-1" { [3 << 20, 0] } else { [0, 3] });
+    }
+}
+
+/// What a rate in these lines of `top` comes to.
+fn total(lines: &[Value], rate: &str) -> u64 {
+    let led_s = |line: &Value| line["status"]["led_s"].as_f64().unwrap();
+    let amount = |pair: &[Value]| {
+        Some(pair[1]["rates"].pointer(rate)?.as_f64()? * (led_s(&pair[1]) - led_s(&pair[0])))
+    };
+    lines.windows(2).filter_map(amount).sum::<f64>().round() as u64
 }
 
 #[test]

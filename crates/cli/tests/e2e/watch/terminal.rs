@@ -34,7 +34,8 @@ fn top_follows_a_cluster_through_its_troubles_at_any_size() {
     let tmux = Tmux(&cluster);
     tmux.run("new -d -x 80 -y 24 'shoal top --dir D --every 100ms; echo ended with $?; sleep 240'");
     tmux.shows("Members  12 live");
-    tmux.run("send s s s s");
+    tmux.shows("read/s  search/s");
+    tmux.run("send s s s s s");
     assert!(!tmux.shows("▼name").contains("node-11"));
     tmux.run("send End");
     assert!(!tmux.shows("-12 of 12").contains("node-0 "));

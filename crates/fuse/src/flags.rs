@@ -1,0 +1,54 @@
+//! The `ioctl`s of `chattr` and `lsattr`. The one flag is `i`, and it is the node that enforces it, not the kernel.
+
+use rustix::fs::IFlags;
+use rustix::ioctl::opcode;
+use rustix::thread::CapabilitySet;
+use shoal_format::Ino;
+use shoal_node::{Error, Node, Result};
+
+use crate::credentials::Thread;
+use crate::owners::Asker;
+
+/// `struct fsxattr`: flags, a hint, a count of extents, a project, another hint, and padding.
+type Extended = [u32; 7];
+const GET_EXTENDED: u32 = opcode::read::<Extended>(b'X', 31) as _;
+const SET_EXTENDED: u32 = opcode::write::<Extended>(b'X', 32) as _;
+const EXTENDED_IMMUTABLE: u32 = 8;
+const GET: u32 = libc::FS_IOC_GETFLAGS as _;
+const SET: u32 = libc::FS_IOC_SETFLAGS as _;
+
+pub fn is_ours(command: u32) -> bool {
+    [GET, SET, GET_EXTENDED, SET_EXTENDED].contains(&command)
+}
+
+/// Gives the `room` bytes that the call copies out.
+pub async fn answer(
+    node: &Node,
+    asker: Asker,
+    ino: Ino,
+    command: u32,
+    given: &[u8],
+    room: u32,
+) -> Result<Vec<u8>> {
+    let flag = if matches!(command, GET | SET) { IFlags::IMMUTABLE.bits() } else { EXTENDED_IMMUTABLE };
+    let packet = |is_set: bool, len: usize| {
+        let mut packet = (flag * u32::from(is_set)).to_ne_bytes().to_vec();
+        packet.resize(len, 0);
+        packet
+    };
+    let is_set = node.is_immutable(ino).await?;
+    if matches!(command, SET | SET_EXTENDED) {
+        // The number of the older call says `long`, but its argument is an `int`.
+        let given = if command == SET { given.get(..4).unwrap_or(given) } else { given };
+        let is_wanted = [is_set, !is_set].into_iter().find(|it| packet(*it, given.len()) == given);
+        if is_wanted.ok_or(Error::Unsupported)? != is_set {
+            // The kernel has checked this only if it saw a change, and another node may have made one since.
+            let capabilities = Thread(asker.thread).capabilities();
+            if !capabilities.map_or(asker.uid == 0, |it| it.contains(CapabilitySet::LINUX_IMMUTABLE)) {
+                return Err(Error::NotPermitted);
+            }
+            node.set_immutable(ino, !is_set).await?;
+        }
+    }
+    Ok(packet(is_set, room as usize))
+}
