@@ -46,8 +46,13 @@ pub enum Stage {
 
 impl Look {
     /// It blocks.
+    pub fn is_at_work(self) -> bool {
+        callers::is_at_work(self.thread)
+    }
+
+    /// It blocks.
     pub fn stage(self) -> Stage {
-        if !callers::is_at_page(self.thread) || callers::is_at_work(self.thread) {
+        if !callers::is_at_page(self.thread) || self.is_at_work() {
             return Stage::Unfinished;
         }
         if has_cleared(self.thread) { Stage::Through } else { Stage::AtPage }
@@ -150,6 +155,11 @@ impl Clearers {
 
     pub fn looks_at(&self, ino: Ino) -> Vec<Look> {
         self.looks.lock().of(ino).collect()
+    }
+
+    /// Those that were given less than the `size` which the file has now.
+    pub fn overdue(&self, ino: Ino, size: u64) -> Vec<Look> {
+        self.looks.lock().of(ino).filter(|look| look.size < size).collect()
     }
 
     /// The looks that may yet make zeros of data in these `parts`, which begin at `offset`. Pages that lie wholly beyond a size are only dropped.

@@ -19,7 +19,7 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Reader, Result, Side};
 
 use super::Mounted;
-use crate::clearers::{Clearing, Stage};
+use crate::clearers::{Clearing, Look, Stage};
 use crate::owners::Asker;
 use crate::reach::Target;
 use crate::{callers, outside};
@@ -43,7 +43,7 @@ impl Mounted {
         }
         let showing = async {
             if !outside::is_calling(thread) {
-                self.overtake(thread, attr.ino).await;
+                self.overtake(thread, &attr).await;
                 return (attr, None);
             }
             // With a turn there is nothing to save, and a look that is slow may be disregarded.
@@ -84,7 +84,7 @@ impl Mounted {
         }
         let kept = match self.node.awaits_looks(ino) {
             true => None,
-            false => Box::pin(self.overtake(asker.thread, ino)).await,
+            false => Box::pin(self.overtake(asker.thread, &attr)).await,
         };
         // During a truncation, an allocation or a copy the kernel takes in no size, and `stat` shows no more than the one
         // that it has. If the file is open for reading, it was given the new one before that could be read (`untold`).
@@ -101,7 +101,8 @@ impl Mounted {
     }
 
     /// Makes the kernel disregard the answer that `thread` is waiting for. Gives the kernel's size, if that was seen.
-    async fn overtake(&self, thread: u32, ino: Ino) -> Option<u64> {
+    async fn overtake(&self, thread: u32, &Attr { ino, size, .. }: &Attr) -> Option<u64> {
+        self.outwait_overdue_looks(ino, size).await;
         // Programs could otherwise keep appends out for ever.
         self.node.outwait_clearings(ino).await;
         let kept = self.look_first(thread, ino).await;
@@ -109,6 +110,23 @@ impl Mounted {
             self.revoker.drop_attributes(ino);
         }
         kept
+    }
+
+    /// A look that lost the file's lock before that grew to `size` makes reads of pages fail ([`Self::read_uncleared`]). So no program
+    /// is shown the size until the look is through. One that has slept for a lease may be waiting for that very program.
+    async fn outwait_overdue_looks(&self, ino: Ino, size: u64) {
+        let (node, env) = (&self.node, self.node.env());
+        let mut slept = Duration::ZERO;
+        while let looks = self.clearers.overdue(ino, size)
+            && !looks.is_empty()
+            && slept < node.lease().1
+            && !node.awaits_looks(ino)
+        {
+            let is_at_work = env.blocking(|| looks.into_iter().any(Look::is_at_work)).await;
+            // Naps are counted, since the clock also runs while we are paused.
+            slept = if is_at_work { Duration::ZERO } else { slept + 16 * NAP };
+            env.sleep(16 * NAP).await;
+        }
     }
 
     /// [`Self::before_showing`], for an answer that the kernel never disregards. If the file is closed, its `open` waits for that (`setters`).
@@ -178,7 +196,9 @@ impl Mounted {
 
     fn may_clear(&self, thread: u32, attr: &Attr) -> bool {
         attr.file_type == FileType::Regular
-            && (!self.is_sure(thread, attr) || self.kept_sizes.may_be_endless(attr.ino, self.warden.lapses()))
+            && (!self.is_sure(thread, attr)
+                || self.kept_sizes.may_be_endless(attr.ino, self.warden.lapses())
+                || !self.clearers.overdue(attr.ino, attr.size).is_empty())
     }
 
     fn is_sure(&self, thread: u32, attr: &Attr) -> bool {
