@@ -45,7 +45,7 @@ fn the_library_is_refused_on_every_node_and_after_a_failover() {
         }
         first.sync().await.unwrap();
         restart(cluster, cluster.leader().await.machine);
-        let retag = Retag { set: vec![(b"a".into(), b"y".into())], ..Retag::default() };
+        let retag = Retag { set: vec![tag("a=y")], ..Retag::default() };
         for Client { node, .. } in [&first, &second] {
             let outcomes = [
                 node.write(ino, 0, b"x").await,
