@@ -14,7 +14,7 @@ use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparklin
 use shoal_format::status::{Backlog, Limit, MemberStatus, Status};
 
 use super::Watch;
-use super::rates::{MemberRates, Rates};
+use super::rates::{MemberRates, Rates, Work};
 use crate::status::State;
 use crate::status::words::{self, bytes, count, time};
 
