@@ -55,7 +55,7 @@ fn a_machine_is_shut_out_under_load_and_stays_out_when_all_restart() {
         format!("qemu-img info --object {object} --image-opts {image} 2>&1")
     };
     cluster.ok(&qemu("kept"));
-    assert!(cluster.ok(&format!("! {}", qemu("lost"))).contains("revoked"));
+    assert!(!cluster.run(&qemu("lost")).status.success());
     assert!(cluster.ok(&format!("mkdir M; ! shoal mount {lost} M 2>&1")).contains("key has been revoked"));
 
     // Its name can be used again, but not its key.

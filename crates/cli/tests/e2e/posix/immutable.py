@@ -9,7 +9,26 @@ import struct
 import subprocess
 import sys
 
-from cluster import KEEP_SIZE, PUNCH_HOLE, RENAME_EXCHANGE, Child, M, eventually, fails, fallocate, kill_leader, pause, pid_of, read, rename, same, shoal, user, write
+from cluster import (
+    KEEP_SIZE,
+    PUNCH_HOLE,
+    RENAME_EXCHANGE,
+    Child,
+    M,
+    eventually,
+    fails,
+    fallocate,
+    kill_leader,
+    pause,
+    pid_of,
+    processes,
+    read,
+    rename,
+    same,
+    shoal,
+    user,
+    write,
+)
 
 SET_FLAGS = 0x40086602
 IMMUTABLE, APPEND_ONLY = 0x10, 0x20
@@ -141,6 +160,10 @@ def a_store_on_a_node_that_was_not_heard_is_refused_at_its_sync():
                 raise AssertionError("the store was called saved")
         with contextlib.suppress(OSError):
             file.close()
+    # It would tell of the loss once more as it stopped.
+    os.kill(node, signal.SIGKILL)
+    eventually(lambda: not all(process["alive"] for process in processes()))
+    shoal("restart", "--dir", "D", "node-1")
 
 
 PROGRAM = """
