@@ -119,6 +119,7 @@ struct Period {
     files: u64,
     syncs: Latencies,
     searches: Latencies,
+    searches_by_kind: [Latencies; 2],
 }
 
 impl Tally {
@@ -152,6 +153,7 @@ impl Tally {
                 second.search_ms.add(returned - due);
                 self.searches.record(due, returned);
                 self.period.searches.record(due, returned);
+                self.period.searches_by_kind[usize::from(is_and)].record(due, returned);
                 self.search_hits += hits;
                 self.searches_by_kind[usize::from(is_and)].record(due, returned);
                 self.search_costs[usize::from(is_and)].extend(cost);
@@ -198,13 +200,16 @@ impl Tally {
 
     /// Sums up the last `secs` that were closed, in a line.
     pub fn close_period(&mut self, secs: u64, wrong: u64) -> String {
-        let Period { files, syncs, searches } = std::mem::take(&mut self.period);
+        let Period { files, syncs, searches, searches_by_kind } = std::mem::take(&mut self.period);
         let seconds = &self.seconds[self.closed - secs as usize..self.closed];
         let backlogs = || seconds.iter().filter_map(|second| second.cluster.backlog.as_ref());
         let shown =
             |value: Option<f64>, digits| value.map_or("-".into(), |value| format!("{value:.digits$}"));
+        let [station, and] =
+            searches_by_kind.map(|kind| [0.5, 0.9, 0.99].map(|it| shown(kind.quantile_ms(it), 0)).join("/"));
         format!(
-            "At {} s: {} files/s, sync p99 {} ms, search p99 {} ms, lag {} s, pressure {}, {wrong} wrong so far",
+            "At {} s: {} files/s, sync p99 {} ms, search p99 {} ms (p50/p90/p99: station {station}, AND {and}), \
+             lag {} s, pressure {}, {wrong} wrong so far",
             self.closed,
             files / secs,
             shown(syncs.quantile_ms(0.99), 0),
