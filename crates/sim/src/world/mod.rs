@@ -217,7 +217,7 @@ impl World {
     fn poll(&self, task: Arc<Task>) {
         task.is_queued.store(false, Relaxed);
         let waker = Waker::from(task.clone());
-        if !task.process.runs_or_parks(&waker) {
+        if !task.process.runs_or_parks(task.id, &waker) {
             return;
         }
         if self.draw(|random| random.random_ratio(1, 100)) {

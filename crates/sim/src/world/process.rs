@@ -52,6 +52,14 @@ struct State {
     parked: Vec<Waker>,
     fuse: Option<Fuse>,
     wall_offset: i128,
+    singled_out: Option<SingledOut>,
+}
+
+struct SingledOut {
+    /// It is the last that was polled while this mark had this count.
+    task: u64,
+    by: (Mark, u64),
+    is_starved: bool,
 }
 
 struct Fuse {
@@ -132,10 +140,23 @@ impl Process {
             Some(Fuse { lit_by: mark.map(|mark| (mark, self.count(mark))), sends, blow });
     }
 
+    /// Picks the task that next makes `mark`, for [`Process::starve`].
+    pub fn single_out(&self, mark: Mark) {
+        self.state.lock().singled_out =
+            Some(SingledOut { task: 0, by: (mark, self.count(mark)), is_starved: false });
+    }
+
+    /// Pauses that task alone, as when its thread gets no processor.
+    pub fn starve(&self) {
+        let mut state = self.state.lock();
+        let picked = state.singled_out.as_mut().filter(|it| self.count(it.by.0) > it.by.1);
+        picked.expect("a task has been singled out").is_starved = true;
+    }
+
     /// Ends a pause, and calls off a later blow.
     pub fn relieve(&self) {
         let mut state = self.state.lock();
-        (state.paused_until, state.fuse) = (0, None);
+        (state.paused_until, state.fuse, state.singled_out) = (0, None, None);
         drop(state);
         self.arc().wake();
     }
@@ -155,9 +176,14 @@ impl Process {
     }
 
     /// Whether a task may be polled. If the process is paused, `waker` is woken when it goes on.
-    pub(super) fn runs_or_parks(&self, waker: &Waker) -> bool {
+    pub(super) fn runs_or_parks(&self, task: u64, waker: &Waker) -> bool {
         let mut state = self.state.lock();
-        let is_paused = self.world.now() < state.paused_until;
+        let mut is_paused = self.world.now() < state.paused_until;
+        match &mut state.singled_out {
+            Some(picked) if self.count(picked.by.0) == picked.by.1 => picked.task = task,
+            Some(picked) => is_paused |= picked.is_starved && picked.task == task,
+            None => {}
+        }
         if is_paused && state.death.is_none() {
             state.parked.push(waker.clone());
         }

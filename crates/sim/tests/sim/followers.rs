@@ -133,8 +133,19 @@ fn a_standby_that_is_paused_killed_or_cut_off_from_the_leader_costs_a_search_onl
 
 #[test]
 fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
+    follow_a_deposed_leader(1);
+}
+
+/// A standby drops its copy when it sees a new term, but it looks at all disks together, and here one never answers.
+#[test]
+fn a_standby_that_the_first_store_tells_of_a_later_term_confirms_nothing() {
+    follow_a_deposed_leader(2);
+}
+
+/// The standby reaches all of the `disks` but the last.
+fn follow_a_deposed_leader(disks: usize) {
     for search_leader_matches in [0, 1024] {
-        let mut shape = Shape { servers: 3, ..always() };
+        let mut shape = Shape { servers: 3, disks, ..always() };
         shape.settings.search_leader_matches = search_leader_matches;
         play(0..2, shape, async |cluster, [writer, reader]| {
             let query = Query { paths: false, ..Query::tags([tag("a=x")]) };
@@ -158,9 +169,8 @@ fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
             // The old leader, its follower and the reader can't see that the third server has taken over.
             writer.tag(file, "a", "y").await.unwrap();
             sever(cluster, old, [writer.process.machine]);
-            [old, follower, reader.process.machine]
-                .into_iter()
-                .for_each(|it| sever(cluster, it, cluster.stores()));
+            sever(cluster, follower, cluster.stores().last());
+            [old, reader.process.machine].into_iter().for_each(|it| sever(cluster, it, cluster.stores()));
             writer.sync().await.unwrap();
             let asked = cluster.process(follower).count(Mark::SnapshotAsked);
             let (count, ()) = futures::join!(found(), async {

@@ -95,6 +95,40 @@ fn a_change_that_another_has_read_past_is_never_committed() {
 }
 
 #[test]
+fn a_commit_that_has_stayed_inside_the_leader_since_before_the_forfeit_is_not_taken() {
+    let mut shape = Shape { disks: 2, servers: 1, ..small() };
+    (shape.settings.lease, shape.settings.absence_timeout) = (20 * SECOND, 120 * SECOND);
+    (shape.settings.leader_timeout, shape.settings.lock_idle_time) = (15 * SECOND, LONG);
+    play(0..4, shape, async |cluster, [absent, other]| {
+        let (leader, node, store) = (cluster.leader().await, absent.process.machine, Machine::Store(1));
+        leader.single_out(Mark::Commit);
+        let [changed, ..] = files(&absent).await;
+        cluster.world.cut(node, leader.machine, LONG);
+        let (synced, ()) = futures::join!(absent.sync(), async {
+            // A store restarts while the commit is on its way, so the leader has to ask that store before it goes on.
+            cluster.world.sleep(SECOND).await;
+            cluster.process(store).strike(Blow::Kill);
+            cluster.start(store);
+            cluster.world.sleep(3 * SECOND).await;
+            cluster.world.heal();
+            cluster.world.cut(leader.machine, store, LONG);
+            cluster.world.sleep(SECOND / 2).await;
+            leader.starve();
+            cluster.world.heal();
+            cut_off(cluster, &absent);
+
+            assert_holds(&other, changed, 1).await;
+            assert_eq!([Mark::Commit, Mark::LocksForfeited].map(|mark| leader.count(mark)), [1, 1]);
+            leader.relieve();
+            cluster.world.sleep(SECOND).await;
+            assert_eq!(leader.count(Mark::Commit), 1);
+            cluster.world.heal();
+        });
+        assert_eq!(synced, Err(Error::Lost));
+    });
+}
+
+#[test]
 fn a_commit_whose_reply_was_lost_is_no_change_that_was_taken() {
     play_both(async |cluster, [absent, other]| {
         let [changed, later, _] = files(&absent).await;
