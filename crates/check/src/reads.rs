@@ -14,6 +14,7 @@ use shoal_disk::{Access, Caching, Device, Disk, Error, Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::page::Page;
+use shoal_format::parity::{self, Condition};
 use shoal_format::{Malformed, Ptr, block, outlines};
 
 /// The blocks of one batch take about this much of the disk.
@@ -23,10 +24,17 @@ const BATCHES: usize = 4;
 /// Likewise for single blocks that go through the cache.
 const SINGLES: usize = 16;
 
-/// The contents of metadata blocks, in order.
-pub fn blocks(volume: &Volume, ptrs: Vec<Ptr>, caching: Caching) -> BoxStream<'_, Result<Bytes>> {
+pub struct Block {
+    pub contents: Bytes,
+    /// One of its sectors is bad, and its parity makes up for that.
+    pub is_worn: bool,
+}
+
+/// Metadata blocks, in order. Those that go through the cache never count as worn.
+pub fn blocks(volume: &Volume, ptrs: Vec<Ptr>, caching: Caching) -> BoxStream<'_, Result<Block>> {
     if caching == Caching::Keep {
-        return stream::iter(ptrs).map(move |ptr| volume.read_block(ptr, caching)).buffered(SINGLES).boxed();
+        let read = stream::iter(ptrs).map(move |ptr| volume.read_block(ptr, caching)).buffered(SINGLES);
+        return read.map_ok(|contents| Block { contents, is_worn: false }).boxed();
     }
     let (mut batches, mut room) = (Vec::<Vec<Ptr>>::new(), 0u64);
     for ptr in ptrs {
@@ -39,14 +47,21 @@ pub fn blocks(volume: &Volume, ptrs: Vec<Ptr>, caching: Caching) -> BoxStream<'_
     }
     let read = move |batch: Vec<Ptr>| async move {
         let stored = stored(volume, &batch).await?;
-        let open = move |(ptr, stored): (Ptr, Result<Bytes, Malformed>)| unpack(volume, ptr, &stored?);
+        let open = move |(ptr, stored): (Ptr, Result<Bytes, Malformed>)| unpack(volume, ptr, stored?);
         Ok::<_, Error>(stream::iter(batch.into_iter().zip(stored).map(open)))
     };
     stream::iter(batches).map(read).buffered(BATCHES).try_flatten().boxed()
 }
 
 /// Searches believe a leaf's digest without reading the leaf, so the two must agree.
-fn unpack(volume: &Volume, ptr: Ptr, stored: &[u8]) -> Result<Bytes> {
+fn unpack(volume: &Volume, ptr: Ptr, mut stored: Bytes) -> Result<Block> {
+    let mut is_worn = false;
+    if ptr.has_parity {
+        let mut sectors = stored.to_vec();
+        is_worn = parity::restore(volume.id(), ptr, &mut sectors) != Condition::Whole;
+        stored = sectors.into();
+    }
+    let stored = &stored[..ptr.len as usize];
     let contents = volume.unpack(ptr, stored)?;
     if ptr.front > 0 {
         let digest = block::unpack(block::split_front(&stored[..ptr.front_len().unwrap_or(0)])?.0)?;
@@ -54,7 +69,11 @@ fn unpack(volume: &Volume, ptr: Ptr, stored: &[u8]) -> Result<Bytes> {
             return Err(Malformed("digest: it isn't that of its leaf").into());
         }
     }
-    Ok(contents)
+    Ok(Block { contents, is_worn })
+}
+
+fn len_with_parity(ptr: Ptr) -> u64 {
+    if ptr.has_parity { ptr.extent().len } else { ptr.len.into() }
 }
 
 /// What lies at each pointer, unverified, or why nothing can. All the requests go out at once.
@@ -63,7 +82,7 @@ pub async fn stored(volume: &Volume, ptrs: &[Ptr]) -> Result<Vec<Result<Bytes, M
     let mut order: Vec<usize> = (0..ptrs.len()).filter(|&at| all[at].is_ok()).collect();
     order.sort_unstable_by_key(|&at| ptrs[at].addr);
 
-    let end = |at: usize| ptrs[at].addr + u64::from(ptrs[at].len);
+    let end = |at: usize| ptrs[at].addr + len_with_parity(ptrs[at]);
     let adjoin = |&a: &usize, &b: &usize| {
         ptrs[a].addr.disk() == ptrs[b].addr.disk() && (end(a)..end(a) + SECTOR).contains(&ptrs[b].addr)
     };
@@ -75,7 +94,7 @@ pub async fn stored(volume: &Volume, ptrs: &[Ptr]) -> Result<Vec<Result<Bytes, M
     for (stretch, bytes) in stretches.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
         for &at in *stretch {
             let offset = (ptrs[at].addr.0 - ptrs[stretch[0]].addr.0) as usize;
-            all[at] = Ok(bytes.slice(offset..offset + ptrs[at].len as usize));
+            all[at] = Ok(bytes.slice(offset..offset + len_with_parity(ptrs[at]) as usize));
         }
     }
     Ok(all)
@@ -84,7 +103,7 @@ pub async fn stored(volume: &Volume, ptrs: &[Ptr]) -> Result<Vec<Result<Bytes, M
 /// A wild pointer must not fail the request that its neighbours are in.
 fn vet(volume: &Volume, ptr: Ptr) -> Result<(), Malformed> {
     let size = volume.labels().nth(ptr.addr.disk()).map(|label| label.size);
-    match u64::from(ptr.len) {
+    match len_with_parity(ptr) {
         len if len > MIN_LOG_EXTENT => Err(Malformed("pointer: no block is that long")),
         len if Some(ptr.addr.offset() + len) > size => Err(Malformed("pointer: it leads outside the volume")),
         _ => Ok(()),

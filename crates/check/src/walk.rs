@@ -12,7 +12,7 @@ use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::page::{Page, Reader};
 use shoal_format::{ExtentSet, Ledger, Malformed, Ptr};
 
-use crate::reads;
+use crate::reads::{self, Block};
 use crate::report::{demand, found};
 use crate::space::Owner;
 use crate::tally::Tally;
@@ -55,7 +55,7 @@ pub struct Walk<'a> {
     range: Bounds,
     caching: Caching,
     /// For each level on the way down, the pages still to come.
-    levels: Vec<BoxStream<'a, (Child, Result<Page>)>>,
+    levels: Vec<BoxStream<'a, (Child, Result<Block>)>>,
     leaf: Option<Reader>,
 }
 
@@ -105,12 +105,20 @@ impl<'a> Walk<'a> {
         self.leaf.as_ref().and_then(change).unwrap_or_default()
     }
 
-    fn enter(&mut self, child: Child, page: Result<Page>, tally: Option<&mut Tally>) -> Result<()> {
+    fn enter(&mut self, child: Child, block: Result<Block>, tally: Option<&mut Tally>) -> Result<()> {
         let (ptr, owner) = (child.ptr, self.tree.owner);
         let mut tally = tally.filter(|_| self.range.holds(&child.bounds.start));
         if let Some(tally) = &mut tally {
             self.claim(ptr, tally);
+            if block.as_ref().is_ok_and(|block| block.is_worn) {
+                found!(
+                    tally.problems,
+                    BadCopy,
+                    "the page at {ptr:?} of {owner} has a bad sector; nothing is lost, and `shoal repair` rewrites it"
+                );
+            }
         }
+        let page = block.and_then(|block| Ok(Page::decode(block.contents)?));
         match (page.and_then(|page| Ok((vet(&page, &child)?, page))), tally) {
             (Ok((_, page)), _) if page.level() == 0 => {
                 self.leaf.insert(page.read()?).skip_to(&self.range.start)?
@@ -149,8 +157,7 @@ impl<'a> Walk<'a> {
         children
             .retain(|child| child.bounds.ends_after(&range.start) && range.ends_after(&child.bounds.start));
         let blocks = reads::blocks(volume, children.iter().map(|child| child.ptr).collect(), caching);
-        let pages = blocks.map(|block| Ok(Page::decode(block?)?));
-        self.levels.push(futures::stream::iter(children).zip(pages).boxed());
+        self.levels.push(futures::stream::iter(children).zip(blocks).boxed());
     }
 }
 

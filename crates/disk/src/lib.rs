@@ -9,6 +9,7 @@ mod label;
 mod meter;
 mod nbd;
 pub mod notes;
+mod parity;
 mod pins;
 mod rbd;
 pub mod recover;

@@ -90,7 +90,8 @@ mod tests {
     #[test]
     fn a_block_stays_until_its_last_holder_has_gone() {
         let pins = Arc::new(Pins::default());
-        let [above, below] = [1, 2].map(|sum| Ptr { addr: DiskAddr(0), len: 1, front: 0, sum });
+        let [above, below] =
+            [1, 2].map(|sum| Ptr { addr: DiskAddr(0), len: 1, front: 0, has_parity: false, sum });
         let [first, second] = [(); 2].map(|()| pins.add(above, b"above"));
         first.below.lock().push(pins.add(below, b"below"));
         drop(first);

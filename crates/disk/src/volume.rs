@@ -259,7 +259,8 @@ impl Volume {
         if u64::from(ptr.len) > shoal_format::limits::MIN_LOG_EXTENT {
             return Err(Malformed("pointer: no block is that long").into());
         }
-        let read = async { self.unpack(ptr, &self.read_raw(ptr.addr, ptr.len as usize).await?) };
+        let read =
+            async { self.unpack_or_restore(ptr, &self.read_raw(ptr.addr, ptr.len as usize).await?).await };
         match caching {
             // Readers that miss the same block at once share one read.
             Caching::Keep => self.0.cache.recent.get_or_insert_async(&ptr, read).await,
@@ -275,6 +276,14 @@ impl Volume {
         Ok(block::unpack(if ptr.front > 0 { block::split_front(stored)?.1 } else { stored })?)
     }
 
+    /// The same, with the help of its parity if need be.
+    pub async fn unpack_or_restore(&self, ptr: Ptr, stored: &[u8]) -> Result<Bytes> {
+        match self.unpack(ptr, stored) {
+            Err(Error::Mismatch(_)) => self.unpack(ptr, &self.restore(ptr).await?),
+            contents => contents,
+        }
+    }
+
     /// The digest of a metadata block that has a front. It reads nothing more, and caches nothing.
     pub async fn read_digest(&self, ptr: Ptr) -> Result<Bytes> {
         Ok(block::unpack(block::split_front(&self.read_front(ptr).await?)?.0)?)
@@ -287,7 +296,7 @@ impl Volume {
         }
         let front = self.read_raw(ptr.addr, ptr.front_len().expect("the block has a front")).await?;
         if !self.id().verifies_front(ptr, &front) {
-            return Err(Error::Mismatch(ptr));
+            return Ok(self.restore(ptr).await?.slice(..front.len()));
         }
         Ok(front)
     }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use shoal_format::block::Packed;
 use shoal_format::limits::SECTOR;
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, parity};
 
 use crate::{Caching, Error, Result, Volume};
 
@@ -140,6 +140,11 @@ pub enum Placed {
     },
 }
 
+fn room_for(packed: &Packed, has_parity: bool) -> u64 {
+    let len = packed.stored.len() as u64;
+    if has_parity { len.next_multiple_of(SECTOR) + SECTOR } else { len }
+}
+
 /// Blocks as they are stored.
 pub type Copies = Arc<Mutex<Vec<(Ptr, Bytes)>>>;
 
@@ -192,7 +197,26 @@ impl BlockWriter {
         caching: Caching,
     ) -> Result<Ptr> {
         let packed = self.volume.id().pack(&contents, digest);
-        self.put_packed(contents, packed, caching).await
+        self.put_packed(contents, packed, caching, false).await
+    }
+
+    /// The same, with [`parity`]. The packing must be aligned. `None` if no free extent is long enough for both.
+    pub async fn put_with_parity(
+        &mut self,
+        contents: Bytes,
+        digest: Option<&[u8]>,
+        caching: Caching,
+    ) -> Result<Option<Ptr>> {
+        assert_eq!(self.packing, Packing::Aligned);
+        let packed = self.volume.id().pack(&contents, digest);
+        let len = room_for(&packed, true);
+        if self.open_with_room(len).is_none() && !self.has_place_for(len) {
+            return Ok(None);
+        }
+        match self.put_packed(contents, packed, caching, true).await {
+            Err(Error::NoSpace) => Ok(None),
+            put => put.map(Some),
+        }
     }
 
     /// The same, for a block that the caller can split.
@@ -212,7 +236,7 @@ impl BlockWriter {
         {
             return Ok(split_for(longest.max(SECTOR)));
         }
-        match self.put_packed(contents, packed, caching).await {
+        match self.put_packed(contents, packed, caching, false).await {
             // Others share the space, and may have been quicker.
             Err(Error::NoSpace) if len > SECTOR => Ok(split_for(SECTOR)),
             put => put.map(Placed::At),
@@ -228,20 +252,31 @@ impl BlockWriter {
         self.open.filter(|extent| self.buffer.len() as u64 + len <= extent.len)
     }
 
-    async fn put_packed(&mut self, contents: Bytes, packed: Packed, caching: Caching) -> Result<Ptr> {
-        let stored = &packed.stored;
-        let extent = match self.open_with_room(stored.len() as u64) {
+    async fn put_packed(
+        &mut self,
+        contents: Bytes,
+        packed: Packed,
+        caching: Caching,
+        has_parity: bool,
+    ) -> Result<Ptr> {
+        let len = room_for(&packed, has_parity);
+        let extent = match self.open_with_room(len) {
             Some(extent) => extent,
             None => {
                 self.close().await?;
-                let least = (stored.len() as u64).next_multiple_of(SECTOR);
+                let least = len.next_multiple_of(SECTOR);
                 *self.open.insert(self.space.take(least, REQUEST_BYTES).await?)
             }
         };
-        let ptr = self.volume.id().point_to_packed(extent.start + self.buffer.len() as u64, &packed);
-        self.buffer.extend_from_slice(stored);
+        let offset = self.buffer.len();
+        let ptr =
+            Ptr { has_parity, ..self.volume.id().point_to_packed(extent.start + offset as u64, &packed) };
+        self.buffer.extend_from_slice(&packed.stored);
         if self.packing == Packing::Aligned {
             self.pad();
+        }
+        if has_parity {
+            self.buffer.extend(parity::of(&self.buffer[offset..]));
         }
         if caching == Caching::Keep {
             self.volume.remember(ptr, contents);

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::limits::MAX_BLOCK;
+use crate::limits::{MAX_BLOCK, SECTOR};
 use crate::{DiskAddr, Extent, Malformed};
 
 /// Drawn at random by `mkfs`. It keys every checksum, so that nothing left by another volume, and
@@ -38,12 +38,12 @@ impl VolumeId {
     /// The pointer to `stored`, once it is written at `addr`.
     pub fn point_to(self, addr: DiskAddr, stored: &[u8]) -> Ptr {
         let len = u32::try_from(stored.len()).expect("no block is near 4 GiB");
-        Ptr { addr, len, front: 0, sum: self.checksum(stored) }
+        Ptr { addr, len, front: 0, has_parity: false, sum: self.checksum(stored) }
     }
 
     /// The same for a metadata block.
     pub fn point_to_packed(self, addr: DiskAddr, Packed { stored, front }: &Packed) -> Ptr {
-        let ptr = Ptr { addr, len: stored.len() as u32, front: *front, sum: 0 };
+        let ptr = Ptr { addr, len: stored.len() as u32, front: *front, has_parity: false, sum: 0 };
         Ptr { sum: self.checksum(&stored[..ptr.front_len().unwrap_or(stored.len())]), ..ptr }
     }
 
@@ -83,13 +83,39 @@ impl VolumeId {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredPtr", into = "StoredPtr")]
 pub struct Ptr {
     pub addr: DiskAddr,
     pub len: u32,
     /// The length of the block's front, in units of 64 bytes. 0 if it has none.
     pub front: u8,
+    /// The block has sectors of its own, and one of [parity](crate::parity) after them.
+    pub has_parity: bool,
+    pub sum: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredPtr {
+    pub addr: DiskAddr,
+    /// With [`HAS_PARITY`], which no block is long enough to need.
+    pub len: u32,
+    pub front: u8,
     #[serde(with = "postcard::fixint::le")]
     pub sum: u64,
+}
+
+const HAS_PARITY: u32 = 1 << 23;
+
+impl From<StoredPtr> for Ptr {
+    fn from(StoredPtr { addr, len, front, sum }: StoredPtr) -> Self {
+        Self { addr, len: len & !HAS_PARITY, front, has_parity: len & HAS_PARITY != 0, sum }
+    }
+}
+
+impl From<Ptr> for StoredPtr {
+    fn from(Ptr { addr, len, front, has_parity, sum }: Ptr) -> Self {
+        Self { addr, len: len | if has_parity { HAS_PARITY } else { 0 }, front, sum }
+    }
 }
 
 impl Ptr {
@@ -103,9 +129,9 @@ impl Ptr {
         Self { len: 0, ..self }
     }
 
-    /// The sectors that the block lies in. In a run or a segment, its neighbours may share them.
+    /// The sectors that the block lies in, and its parity. In a run or a segment, its neighbours may share them.
     pub fn extent(self) -> Extent {
-        Extent::covering(self.addr, self.len.into())
+        Extent::covering(self.addr, u64::from(self.len) + u64::from(self.has_parity) * SECTOR)
     }
 }
 

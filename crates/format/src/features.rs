@@ -30,11 +30,13 @@ pub const SHORT_ITEMS: &str = "short_items";
 pub const SNAPSHOTS: &str = "snapshots";
 /// A silent node may [forfeit](crate::forfeit) locks.
 pub const FORFEITS: &str = "forfeits";
+/// Merges may give pages [parity](crate::parity).
+pub const PARITY: &str = "parity";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +81,9 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [FORFEITS, RESERVE, SCRUB, SHORT_ITEMS, TOTALS].map(|name| (name.into(), Bytes::new())).into(),
+            [FORFEITS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
+                .map(|name| (name.into(), Bytes::new()))
+                .into(),
             totals,
         )
     }

@@ -141,6 +141,10 @@ impl<'a> Head<'a> {
         Ok(codec::decode_front(inode, "inode")?.0)
     }
 
+    pub fn type_of(inode: &[u8]) -> Result<FileType, Malformed> {
+        Ok(codec::decode_front(inode, "inode")?.0)
+    }
+
     pub fn has_other_names(&self) -> bool {
         self.nlink > 1 && self.file_type != FileType::Directory
     }

@@ -149,7 +149,13 @@ impl Span {
                 .checked_add_signed(distance)
                 .filter(|s| *s < (1 << 63) / SECTOR)
                 .ok_or(Malformed("span"))?;
-            *place = Some(Ptr { addr: DiskAddr(sector * SECTOR), len: SECTOR as u32, front: 0, sum });
+            *place = Some(Ptr {
+                addr: DiskAddr(sector * SECTOR),
+                len: SECTOR as u32,
+                front: 0,
+                has_parity: false,
+                sum,
+            });
             rest = after;
         }
         if rest.is_empty() { Ok(span) } else { Err(Malformed("span")) }

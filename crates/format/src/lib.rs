@@ -28,6 +28,7 @@ pub mod nbd;
 pub mod note;
 pub mod outlines;
 pub mod page;
+pub mod parity;
 pub mod pieces;
 pub mod postings;
 pub mod quota;

@@ -4,7 +4,7 @@
 //! page:     entries, restarts (u32 each), count of entries (u32), level (u8)
 //! entry:    2 × shared + 1 if it replaces an item, suffix length, value length + 1 or 0 for a tombstone
 //!           (varints), suffix, value, the hash of the item that it replaces (u64)
-//! pointer:  address (u64), length (u24), length of the front (u8), checksum (u64)
+//! pointer:  address (u64), length (u23), whether it has parity (1 bit), length of the front (u8), checksum (u64)
 //! ```
 //!
 //! Numbers are little-endian. A key is the first `shared` bytes of the key before, then the suffix.
@@ -22,6 +22,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::block::StoredPtr;
 use crate::limits::{MAX_KEY, MAX_VALUE};
 use crate::{DiskAddr, Malformed, Ptr, varint};
 
@@ -250,7 +251,7 @@ impl Reader {
 
 /// The value by which an inner page points to a child.
 pub fn encode_child(ptr: Ptr) -> [u8; 20] {
-    let mut value = [0; 20];
+    let (ptr, mut value) = (StoredPtr::from(ptr), [0; 20]);
     value[..8].copy_from_slice(&ptr.addr.0.to_le_bytes());
     value[8..12].copy_from_slice(&ptr.len.to_le_bytes());
     value[11] = ptr.front;
@@ -262,7 +263,7 @@ fn decode_child(value: &[u8]) -> Option<Ptr> {
     let (addr, rest) = value.split_first_chunk()?;
     let (&[a, b, c, front], sum) = rest.split_first_chunk()?;
     let (addr, len) = (DiskAddr(u64::from_le_bytes(*addr)), u32::from_le_bytes([a, b, c, 0]));
-    Some(Ptr { addr, len, front, sum: u64::from_le_bytes(sum.try_into().ok()?) })
+    Some(StoredPtr { addr, len, front, sum: u64::from_le_bytes(sum.try_into().ok()?) }.into())
 }
 
 /// How many bytes two keys have in common at the front.

@@ -43,6 +43,9 @@ settings! {
     /// A tree's pages hold about this much before compression. A scattered update rewrites one, and
     /// a cold read fetches one; smaller pages would lose more to rounding up to sectors.
     page_bytes: u64 = 16 * KIB,
+    /// Merges add a sector of parity to each page that leads to other files: inner pages, middle levels, and leaves with a
+    /// directory's inode or name. Without it, one bad sector can hold up a whole shard.
+    page_parity: bool = true,
     /// Files up to this size live in their inode. More than 1 KiB counts as that.
     inline_data_bytes: u64 = 512,
     /// Extended attributes live in the inode until together they reach this. More than 1 KiB counts as that.
@@ -305,6 +308,7 @@ impl Settings {
         let value = all.get_mut(name).ok_or_else(|| bad("there is no such setting".into()))?;
         *value = match value {
             Value::Number(_) => text.parse::<bytesize::ByteSize>().map_err(bad)?.0.into(),
+            Value::Bool(_) => text.parse::<bool>().map_err(|error| bad(error.to_string()))?.into(),
             _ => text.into(),
         };
         if value.as_u64().is_some_and(|number| number > LARGEST) {

@@ -64,6 +64,8 @@ pub struct MergeLimits {
     pub idle_leaves: u64,
     /// The most leaves that are rewritten for less than a page of changes. The other such changes wait, whatever the above say.
     pub most_leaves: u64,
+    /// Pages that many files depend on get [parity](crate::parity).
+    pub adds_parity: bool,
 }
 
 /// What a merge goes through for a range that a run touches, besides its bytes. It may cost a whole leaf, or next to

@@ -229,6 +229,7 @@ impl Archive {
         let Settings { page_bytes, shard_bytes, deferral, .. } = self.settings;
         let (middle_bytes, idle_leaves) = (4 * shard_bytes, 2 * shard_bytes / page_bytes);
         let limits = MergeLimits {
+            adds_parity: true,
             page_bytes,
             shard_bytes,
             more_shards: 16,

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_disk::{BlockWriter, Caching, Error, Placed, Result, Volume};
 use shoal_format::page::{Page, encode_child};
-use shoal_format::{Ptr, outlines};
+use shoal_format::{Ptr, outlines, parity};
 
 use crate::level::{Age, Cut, Level};
 use crate::pages;
@@ -44,6 +44,16 @@ pub struct Builder<'a> {
     /// Since the last page above the leaves was written.
     new_leaves: usize,
     has_digests: bool,
+    parity: Parity,
+}
+
+/// Which pages get [`parity`], where there is a place for it.
+#[derive(Clone, Copy)]
+pub(crate) enum Parity {
+    None,
+    /// See [`parity::leads_to_others`].
+    IfItLeadsToOthers,
+    All,
 }
 
 pub(crate) struct Built {
@@ -77,6 +87,7 @@ impl<'a> Builder<'a> {
             inner_pages: Vec::new(),
             new_leaves: 0,
             has_digests: false,
+            parity: Parity::None,
         }
     }
 
@@ -102,6 +113,10 @@ impl<'a> Builder<'a> {
     ) -> Self {
         let inner_bytes = SMALL_INNER_BYTES.min(page_bytes as usize);
         Self { hot: Caching::Keep, inner_bytes, untouchable, ..Self::new(writer, page_bytes, Caching::Skip) }
+    }
+
+    pub(crate) fn with_parity(self, parity: Parity) -> Self {
+        Self { parity, ..self }
     }
 
     pub(crate) fn caching_all(self) -> Self {
@@ -295,7 +310,17 @@ impl<'a> Builder<'a> {
                 let Cut { low, page, hot, .. } = &cut;
                 let digest = if self.has_digests { outlines::of(page) } else { None };
                 let (contents, caching) = (page.bytes().clone(), if *hot { self.hot } else { self.cold });
-                let placed = if cut.can_split() {
+                let wants_parity = match self.parity {
+                    Parity::None => false,
+                    Parity::IfItLeadsToOthers => parity::leads_to_others(page)?,
+                    Parity::All => true,
+                };
+                let placed = if wants_parity
+                    && let Some(ptr) =
+                        self.writer.put_with_parity(contents.clone(), digest.as_deref(), caching).await?
+                {
+                    Placed::At(ptr)
+                } else if cut.can_split() {
                     self.writer.put_if_it_fits(contents, digest.as_deref(), caching).await?
                 } else {
                     Placed::At(self.writer.put_with_digest(contents, digest.as_deref(), caching).await?)

@@ -73,6 +73,8 @@ pub async fn load(
 }
 
 /// The first page on the way to `key` that doesn't read right, and its keys. The cache is not asked.
+///
+/// Pages that parity makes right are mended in place. So only the tree's own merge may call this: no other frees them.
 pub async fn find_damage(
     volume: &Volume,
     root: Ptr,
@@ -82,6 +84,7 @@ pub async fn find_damage(
     let mut next = Some((root, bounds));
     while let Some((ptr, bounds)) = next {
         volume.forget(ptr);
+        volume.mend(ptr).await?;
         let Some(page) =
             pages::insist(volume, pages::read(volume, ptr, None, Caching::Skip).await, None).await?
         else {

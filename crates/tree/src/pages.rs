@@ -29,7 +29,7 @@ pub async fn read_many(
 
     let end = |ptr: Ptr| (ptr.addr + ptr.len.into()).0;
     let together = |a: Ptr, b: Ptr| {
-        b.addr.0.checked_sub(end(a)).is_some_and(|gap| gap < SECTOR)
+        b.addr.0.checked_sub(end(a)).is_some_and(|gap| gap < SECTOR << u8::from(a.has_parity))
             && a.addr.0 / REQUEST_BYTES == end(b) / REQUEST_BYTES
     };
     let requests = missing.chunk_by_mut(|a, b| together(a.0, b.0)).map(|stretch| async move {
@@ -40,7 +40,10 @@ pub async fn read_many(
         let stored = volume.read_raw(start, (end(stretch[stretch.len() - 1].0) - start.0) as usize).await;
         for (ptr, block) in stretch {
             let place = (ptr.addr.0 - start.0) as usize..(end(*ptr) - start.0) as usize;
-            let contents = stored.clone().and_then(|stored| volume.unpack(*ptr, &stored[place]));
+            let contents = match &stored {
+                Ok(stored) => volume.unpack_or_restore(*ptr, &stored[place]).await,
+                Err(error) => Err(error.clone()),
+            };
             if let (Ok(contents), Caching::Keep) = (&contents, caching) {
                 volume.remember(*ptr, contents.clone());
             }

@@ -272,6 +272,7 @@ impl Forge {
         let runs = runs.filter(|share| !share.touches.is_empty()).collect();
         let (shard_bytes, middle_bytes, idle_leaves) = (4 * page_bytes, u64::MAX, u64::MAX);
         let limits = MergeLimits {
+            adds_parity: false,
             page_bytes,
             shard_bytes,
             more_shards,

@@ -1,4 +1,5 @@
-//! One bit of the main tree's root is wrong while a run waits. `server/tests/hostile/holdups.rs` has the other blocks.
+//! One bit of the main tree's root, which has no parity, is wrong while a run waits.
+//! `server/tests/hostile/holdups.rs` has the other blocks.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -40,7 +41,7 @@ fn damage(cluster: &Scratch) -> Vec<Value> {
 
 /// A running cluster with no nodes, whose leader has met the bad root.
 fn with_a_bad_root() -> (Scratch, Ptr) {
-    let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB");
+    let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB --set page_parity=false");
     cluster.ok("mkdir D/mnt/0/d; seq 2000 | (cd D/mnt/0/d; xargs touch); sync D/mnt/0/d");
     eventually(|| (cluster.status()["backlog"]["runs"] == 0).then_some(()));
     assert!(cluster.ok("shoal give-up --dir D").contains("nothing to give up"));
@@ -104,7 +105,7 @@ fn giving_up_takes_a_yes_and_frees_the_runs_that_were_kept() {
 
 #[test]
 fn giving_up_lists_exactly_the_files_that_are_left_with_no_path() {
-    let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB");
+    let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB --set page_parity=false");
     // One merge must take it all. A second would put the directory in a middle level too, whose page covers the root.
     cluster.signal(&["server-0"], SIGUSR1);
     eventually(|| (cluster.status()["backlog"]["limits"][0]["held"] == true).then_some(()));

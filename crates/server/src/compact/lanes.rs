@@ -177,7 +177,8 @@ mod tests {
         let chunk = |number: u64| {
             let start = DiskAddr(number << 20);
             let (first, last) = Default::default();
-            let part = Part { root: Ptr { addr: start, len: 1, front: 0, sum: 0 }, first, last };
+            let part =
+                Part { root: Ptr { addr: start, len: 1, front: 0, has_parity: false, sum: 0 }, first, last };
             let space = [Extent { start, len: 512 << 10 }].into_iter().collect();
             let (first, last, inputs, ledger, unmoved) = Default::default();
             let body = vec![Segment { part, space, entries: 1, removals: 0 }];

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use shoal_disk::Result;
 use shoal_env::{Env, Mark};
+use shoal_format::parity::Condition;
 use shoal_format::shard::{Damage, MainTree, Shard};
 use shoal_format::status::DamageStatus;
 use shoal_format::wire::Objection;
@@ -47,7 +48,8 @@ impl Merger {
 
     async fn reads_right(&self, block: Ptr) -> Result<bool> {
         let volume = self.tools.links.next();
-        Ok(volume.id().verifies(block, &volume.read_raw(block.addr, block.len as usize).await?))
+        let is_whole = volume.id().verifies(block, &volume.read_raw(block.addr, block.len as usize).await?);
+        Ok(is_whole || volume.read_with_parity(block).await?.0 != Condition::Lost)
     }
 
     /// Asks for a merge of whatever now reads right, and gives the keys that are still blocked.

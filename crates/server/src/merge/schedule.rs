@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_disk::{Error, Result};
 use shoal_env::{Instant, Lane, Mark, Task};
+use shoal_format::features::PARITY;
 use shoal_format::settings::Deferral;
 use shoal_format::shard::{self, Shard};
 use shoal_format::status::ShardStatus;
@@ -350,7 +351,10 @@ impl Scheduler {
             self.paid_until = now + cost;
         }
         let rewritten = bytes + shards.iter().map(|shard| middle_bytes(shard)).sum::<u64>();
-        let limits = self.limits(&space, (space.leaves(rewritten) >> halvings).max(1), is_short, is_draining);
+        let mut limits =
+            self.limits(&space, (space.leaves(rewritten) >> halvings).max(1), is_short, is_draining);
+        // The budget keeps no space for parity, so that must never be why a shard can't be merged.
+        limits.adds_parity &= halvings == 0;
         let job = MergeJob { shards, runs, upto, retry, examine, limits };
         let (based_on, earliest, count) = (self.backlog.main.version, self.paid_until, job.runs.len());
         for (_, track) in self.tracks.range_mut(keys.clone()) {
@@ -372,6 +376,9 @@ impl Scheduler {
             middle_bytes: (4 * settings.shard_bytes).min(space.middle_bytes()),
             idle_leaves: (2 * settings.shard_bytes).min(space.middle_bytes()).div_ceil(settings.page_bytes),
             most_leaves,
+            adds_parity: settings.page_parity
+                && !is_short
+                && self.merger.tools.published.read().state.features.has(PARITY),
         };
         // Idle leaves are drawn by chance, so enough are asked for that some are.
         let idle_leaves = most_leaves.max(32);

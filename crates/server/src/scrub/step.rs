@@ -161,7 +161,10 @@ impl<'a> Reader<'a> {
             self.read_data(some).await?;
             self.rest(pass, some.len() as u64 * SECTOR).await;
         }
-        for Stretch { damaged, bytes_read, .. } in stretches {
+        for Stretch { damaged, worn, bytes_read, .. } in stretches {
+            for (_, key) in worn {
+                self.scrubber.merger.recheck(Key::least_from(&key)).await?;
+            }
             for (_, key) in damaged {
                 self.report_page(Key::least_from(&key)).await?;
             }

@@ -156,7 +156,11 @@ mod tests {
     fn run_of(ranges: impl IntoIterator<Item = KeyRange>) -> Run {
         let touch = |keys| record::Touch { keys, bytes: 0, ledger: Default::default() };
         let touches = ranges.into_iter().map(touch).collect();
-        Run { root: Ptr { addr: DiskAddr(0), len: 1, front: 0, sum: 0 }, touches, space: Default::default() }
+        Run {
+            root: Ptr { addr: DiskAddr(0), len: 1, front: 0, has_parity: false, sum: 0 },
+            touches,
+            space: Default::default(),
+        }
     }
 
     #[test]

@@ -18,10 +18,15 @@ use shoal_format::{DiskAddr, Ino, Key, Ptr, Settings, Tag, Term, codec};
 use shoal_node::{Error, New, Node, Query};
 use shoal_store::Medium;
 
-use crate::rig::{Harm, Rig, host, run, settings};
+use crate::rig::{Harm, Rig, host, run};
 
 const HARMS: [Harm; 2] = [Harm::FlippedBit, Harm::BadSector];
 const COLOURS: usize = 5;
+
+/// Pages have no parity, as on an older volume, so that one bad sector is enough.
+fn settings() -> Settings {
+    Settings { page_parity: false, ..crate::rig::settings() }
+}
 
 pub struct File {
     pub dir: Ino,

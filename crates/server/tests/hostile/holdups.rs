@@ -1,4 +1,6 @@
 //! A block of items that doesn't read right holds up its own files, and costs nothing once it does.
+//!
+//! Pages have no parity here, as on an older volume, so that one flipped bit is enough. The last test gives them some.
 
 use std::collections::BTreeSet;
 
@@ -6,11 +8,13 @@ use shoal_check::Damage;
 use shoal_disk::Caching;
 use shoal_env::{Env, Mark};
 use shoal_format::key::range;
+use shoal_format::limits::SECTOR;
 use shoal_format::page::Page;
+use shoal_format::parity::Condition;
 use shoal_format::settings::Deferral;
 use shoal_format::shard::MainTree;
 use shoal_format::wire::Order;
-use shoal_format::{Key, Ptr, Settings, Tag};
+use shoal_format::{Ino, Key, Ptr, Settings, Tag};
 use shoal_node::{New, Node, Query};
 
 use crate::damage::{File, add, contents, copy_of, failures};
@@ -20,19 +24,28 @@ use crate::rig::{Harm, Rig, run};
 const VICTIM: usize = 305;
 
 fn settings() -> Settings {
-    Settings { shard_bytes: 32 << 10, deferral: Deferral::Always, ..crate::rig::settings() }
+    Settings {
+        shard_bytes: 32 << 10,
+        deferral: Deferral::Always,
+        page_parity: false,
+        ..crate::rig::settings()
+    }
 }
 
 /// Several shards. The victim and its neighbours have changes in a middle level, and more in a run that waits.
-async fn sample(env: &Env) -> (Rig, Vec<File>) {
-    let mut rig = Rig::new(env, Settings { deferral: Deferral::Never, ..settings() }).await;
+pub async fn sample(env: &Env) -> (Rig, Vec<File>) {
+    sample_with(env, settings()).await
+}
+
+async fn sample_with(env: &Env, settings: Settings) -> (Rig, Vec<File>) {
+    let mut rig = Rig::new(env, Settings { deferral: Deferral::Never, ..settings.clone() }).await;
     let (running, node, mut files) = (rig.serve(false, None).await, rig.join().await, Vec::new());
     add(&node, &mut files, 600, 600).await;
     rig.drain(&node).await;
     node.leave().await.unwrap();
     running.stop().await;
 
-    rig.settings = settings();
+    rig.settings = settings;
     let (running, node) = (rig.serve(false, None).await, rig.join().await);
     for file in files[250..400].iter().skip(5).step_by(10) {
         node.set_tag(file.ino, b"deferred", &[b'x'; 100]).await.unwrap();
@@ -54,6 +67,8 @@ enum Target {
     InnerPage,
     Leaf,
     LastLeaf,
+    /// The one with the root directory.
+    FirstLeaf,
     /// A leaf in the middle of the directory.
     Names,
     MiddleRoot,
@@ -67,6 +82,7 @@ impl Target {
         let (volume, catalog) = (rig.volume().await, rig.recovered().await.state.catalog);
         let key = match self {
             Target::LastLeaf => Key::entry(files[599].ino, b"beyond"),
+            Target::FirstLeaf => Key::inode(Ino::ROOT),
             Target::Names => Key::entry(files[VICTIM].dir, VICTIM.to_string().as_bytes()),
             _ => Key::inode(files[VICTIM].ino),
         };
@@ -308,5 +324,54 @@ fn no_run_is_kept_for_changes_on_either_side_of_the_damage() {
         node.leave().await.unwrap();
         running.stop().await;
         assert_eq!(rig.recovered().await.state.catalog.kept.len(), 0);
+    });
+}
+
+#[test]
+fn one_bad_sector_of_a_page_that_leads_to_others_costs_nothing_and_a_scrub_rewrites_it() {
+    run(None, async |env| {
+        let settings = Settings { page_parity: true, ..settings() };
+        let (sample, files) = sample_with(env, settings.clone()).await;
+        let mut blocks = BTreeSet::new();
+        for target in
+            [Target::Root, Target::InnerPage, Target::FirstLeaf, Target::MiddleRoot, Target::MiddleLeaf]
+        {
+            blocks.insert(target.locate(&sample, &files).await);
+        }
+        // Pages are so small that their second sector is the parity.
+        for (harm, offset) in [(Harm::FlippedBit, 9), (Harm::BadSector, 0), (Harm::BadSector, SECTOR)] {
+            let rig = copy_of(&sample, settings.clone()).await;
+            blocks.iter().for_each(|block| rig.platter.harm(block.addr + offset, harm));
+            let kinds = Vec::from_iter(rig.check().await.problems.iter().map(|it| it.kind));
+            assert_eq!(kinds, vec![Damage::BadCopy; blocks.len()]);
+
+            let (running, node) = (rig.serve(true, None).await, rig.join().await);
+            assert_eq!(failures(&node, &files).await, (0, 0));
+            running.hold(false);
+            node.order(Order::Scrub).await.unwrap();
+            // No merge has a reason to replace this one.
+            let (volume, cold) = (rig.volume().await, Target::FirstLeaf.locate(&sample, &files).await);
+            rig.until(async || {
+                volume.read_with_parity(cold).await.unwrap().0
+                    != Condition::Restored((offset / SECTOR * SECTOR) as usize)
+            })
+            .await;
+            rig.drain(&node).await;
+            node.leave().await.unwrap();
+            running.stop().await;
+            assert_eq!((rig.check().await.problems, rig.marks(Mark::DamageFound)), (vec![], 0));
+        }
+
+        // Two bad sectors are damage like any other, until one of them reads right.
+        let (rig, block) =
+            (copy_of(&sample, settings).await, Target::InnerPage.locate(&sample, &files).await);
+        flip(&rig, block);
+        rig.platter.harm(block.addr + SECTOR, Harm::BadSector);
+        let (_running, node) = (rig.serve(false, None).await, rig.join().await);
+        assert!(failing(&rig, &files).await.contains(&VICTIM));
+        until_damage_is(&rig, &node, |listed| listed == [(block, false)]).await;
+        rig.platter.bad.lock().clear();
+        until_damage_is(&rig, &node, <[_]>::is_empty).await;
+        assert_eq!(failures(&node, &files).await, (0, 0));
     });
 }

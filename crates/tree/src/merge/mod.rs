@@ -66,7 +66,13 @@ impl<'a> Merge<'a> {
         Self {
             env,
             job,
-            output: Output { volume, space, page_bytes, untouchable: [].into() },
+            output: Output {
+                volume,
+                space,
+                page_bytes,
+                adds_parity: job.limits.adds_parity,
+                untouchable: [].into(),
+            },
             shards,
             old_middles,
         }
@@ -93,6 +99,10 @@ impl<'a> Merge<'a> {
 
     async fn examine(&mut self, key: &Key) -> Result<()> {
         let place = self.shards.iter().position(|shard| shard.keys.contains(key));
+        // This job replaces the middle level, and notes its damage then. But a snapshot may keep it, so it is mended too.
+        if let Some(middle) = place.and_then(|place| self.shards[place].middle) {
+            find_damage(&self.output.volume, middle.root, Bounds::default(), &key.encode()).await.ok();
+        }
         if let Some((place, root)) = place.and_then(|place| Some((place, self.shards[place].root?))) {
             let bounds = Bounds::of(&self.shards[place].keys);
             if let Some((block, bounds)) =
@@ -278,7 +288,10 @@ impl<'a> Merge<'a> {
         let spared = parts.iter().map(|part| part.outcome.deferred.len() as u64).sum();
         let has_only_names = !parts.iter().any(|part| part.waiting.has_inodes);
         let (trees, middles) = parts.into_iter().map(|part| (part.tree, part.middle)).unzip();
-        let (tree, waiting) = futures::join!(self.output.join(trees), self.output.join(middles));
+        let (tree, waiting) = futures::join!(
+            self.output.join(trees, part::OF_TREE),
+            self.output.join(middles, part::OF_MIDDLE)
+        );
         let (mut tree, waiting) = (tree?, waiting?);
         tree.space.used.insert_all(&waiting.space.used);
         tree.space.freed.insert_all(&waiting.space.freed);

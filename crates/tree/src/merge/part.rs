@@ -13,9 +13,13 @@ use shoal_format::{ExtentSet, KeyRange, Ledger, Malformed, Ptr};
 
 use super::overlay::{Layer, Overlay, overlay};
 use super::points::Segment;
-use crate::builder::{Builder, Unfinished};
+use crate::builder::{Builder, Parity, Unfinished};
 use crate::deferral::Policy;
 use crate::rewrite::{Bounds, Outcome, Root, retire, rewrite};
+
+pub const OF_TREE: Parity = Parity::IfItLeadsToOthers;
+/// A page of a middle level may have changed any key between its bounds, so they all depend on it.
+pub const OF_MIDDLE: Parity = Parity::All;
 
 /// Where a job's pages go.
 #[derive(Clone)]
@@ -23,6 +27,7 @@ pub struct Output {
     pub volume: Volume,
     pub space: Arc<dyn Space>,
     pub page_bytes: u64,
+    pub adds_parity: bool,
     /// Damaged pages. One may read right at any time, but its record points to it, so it must not be replaced.
     pub untouchable: Arc<[Ptr]>,
 }
@@ -68,14 +73,14 @@ impl Output {
         let Overlay { changes, blocked, taken } =
             overlay(layers, &stretch, &source.segments, !source.is_healthy)?;
         let mut writer = self.writer();
-        let mut builder = self.builder(&mut writer);
+        let mut builder = self.builder(&mut writer, OF_TREE);
         let (bounds, lost) = (source.bounds.clone(), source.lost.clone());
         let root = source.root.clone().map(|(ptr, page)| Root { ptr, page, bounds, lost });
         let outcome = rewrite(&mut builder, root, &stretch, &changes, Some(&source.policy)).await?;
         let tree = Piece { edge: builder.suspend(), used: writer.finish().await? };
 
         let (mut writer, mut waiting) = (self.writer(), Waiting::default());
-        let mut builder = self.builder(&mut writer);
+        let mut builder = self.builder(&mut writer, OF_MIDDLE);
         let mut deferred = outcome.deferred.iter().cloned().flatten().map(|at| changes.get(at)).peekable();
         let mut blocked = blocked.all().map(|at| blocked.get(at)).peekable();
         while let Some(change) = deferred
@@ -99,9 +104,9 @@ impl Output {
     }
 
     /// Makes one tree of the pieces, and gives its root.
-    pub async fn join(&self, pieces: Vec<Piece>) -> Result<Joined> {
+    pub async fn join(&self, pieces: Vec<Piece>, parity: Parity) -> Result<Joined> {
         let (mut writer, mut space) = (self.writer(), Turnover::default());
-        let mut builder = self.builder(&mut writer);
+        let mut builder = self.builder(&mut writer, parity);
         for piece in pieces {
             builder.append(piece.edge).await?;
             space.used.insert_all(&piece.used);
@@ -116,8 +121,10 @@ impl Output {
         BlockWriter::new(&self.volume, self.space.clone(), Packing::Aligned)
     }
 
-    fn builder<'a>(&self, writer: &'a mut BlockWriter) -> Builder<'a> {
-        Builder::for_rewriting(writer, self.page_bytes, self.untouchable.clone()).with_digests()
+    fn builder<'a>(&self, writer: &'a mut BlockWriter, parity: Parity) -> Builder<'a> {
+        Builder::for_rewriting(writer, self.page_bytes, self.untouchable.clone())
+            .with_digests()
+            .with_parity(if self.adds_parity { parity } else { Parity::None })
     }
 
     /// `None` if the page is damaged.

@@ -72,6 +72,7 @@ impl Survey {
 impl Subject {
     pub async fn new(page_bytes: u64, shard_pages: u64) -> Self {
         let limits = MergeLimits {
+            adds_parity: false,
             page_bytes,
             shard_bytes: page_bytes * shard_pages,
             more_shards: 0,
