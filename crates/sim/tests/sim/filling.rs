@@ -185,6 +185,9 @@ pub fn spoil(cluster: &Cluster, ptr: shoal_format::Ptr) {
     let mut bytes = sector(&medium, offset / SECTOR * SECTOR);
     bytes[(offset % SECTOR) as usize] = 0xa5;
     medium.write(offset / SECTOR * SECTOR, &bytes).unwrap();
+    if ptr.has_parity {
+        medium.write(ptr.extent().end().offset() - SECTOR, &[0xa5; SECTOR as usize]).unwrap();
+    }
 }
 
 async fn fill_and_empty(cluster: &Arc<Cluster>, twist: Option<Twist>) {

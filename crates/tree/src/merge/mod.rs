@@ -99,10 +99,6 @@ impl<'a> Merge<'a> {
 
     async fn examine(&mut self, key: &Key) -> Result<()> {
         let place = self.shards.iter().position(|shard| shard.keys.contains(key));
-        // This job replaces the middle level, and notes its damage then. But a snapshot may keep it, so it is mended too.
-        if let Some(middle) = place.and_then(|place| self.shards[place].middle) {
-            find_damage(&self.output.volume, middle.root, Bounds::default(), &key.encode()).await.ok();
-        }
         if let Some((place, root)) = place.and_then(|place| Some((place, self.shards[place].root?))) {
             let bounds = Bounds::of(&self.shards[place].keys);
             if let Some((block, bounds)) =
