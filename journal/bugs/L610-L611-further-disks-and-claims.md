@@ -75,3 +75,26 @@ Whenever a leader takes a disk, its store records in the disk's own state when t
 
 **What it costs.** A copy on a block device or a snapshot needs the flag on its stores. A disk that was moved by copying its files, and hasn't been led since, *is* a copy, and is taken as one.
 The trial is `copy-claims-its-originals-own-disks`.
+
+## The class, removed
+
+[An independent check](../decisions/checks-of-brief-failures-and-backups.md) had two originals' disks taken all the same. One had been moved by copying and not led since. The other was last led by an earlier release, and its times had been set back.
+
+No better guess can exist. `cp a b; rm -r a` and `cp a b` leave the same `b`, with the same bytes, birth, path and witnesses. They differ only in whether `a` still exists somewhere, and its store may be stopped. Ceph had the same hole, for an image that was moved by `rbd cp`.
+
+So a disk now becomes a copy only if the operator has said so **at that disk**, apart from the list of addresses in which the slip is made:
+
+- A store takes the claim only if it was started with `--copy NAME`. `shoal up --claim copy` does that for its own.
+- An image takes it only after `rbd image-meta set IMAGE shoal.copy NAME`. A claim uses that up, since `rbd cp` would pass it on.
+
+Birth times, the test for older bytes and the record of where a disk was last led are deleted. This is the option that was rejected above because "each honest drill pays for it". That was the wrong trade: it pays one flag.
+
+| Considered, by reasoning only | Why not |
+|---|---|
+| Demand to see the original's disk answer elsewhere | A drill on an isolated network, or of a lost volume's backup, could never start. And a moved disk's former directory answers too, until it is deleted |
+| Let a mistaken claim cost nothing, by writing the copy's changes to an overlay | Block devices have no room for one. One store would have to serve two lines with two leads, and the original would share its disk's failures and speed with a drill |
+| Ask only of further disks | A moved first disk is taken beside a copy's second in just the same way |
+| Ask nothing of a volume with one disk, where `claim restore` undoes the mistake | It doesn't undo what the drill has deleted |
+
+**What it costs.** A drill by hand has one more step, which the refusal spells out. An operator who declares the original's own disk a copy, and then claims it, still gets what they asked for.
+`copy-claims-its-originals-own-disks` now has moved disks, times that were set back, and a later copy of the same name. `ceph-copy-takes-added-image` has undeclared images.

@@ -4,9 +4,11 @@
 # `--copy NAME`. Mounts are on the machine $U. A set-up that fails ends the trial as untested, and a wrong verdict as a defect.
 . "$(dirname "${BASH_SOURCE[0]}")/by-hand.sh"
 a=127.9.0.1:10809 b=127.9.0.2:10809 c=127.9.0.3:10809
-declare -A server_at store_at
+declare -A server_at store_at store_args
 
-store() { M=$1 start "store-$3" store --disk "$top/$2" --listen "${!3}" "${@:4}" || exit 2; store_at[$3]=${pids[-1]}; } # MACHINE DISK AT
+store() { M=$1 start "store-$3" store --disk "$top/$2" --listen "${!3}" "${@:4}" || exit 2; store_at[$3]=${pids[-1]} store_args[$3]=$*; } # MACHINE DISK AT
+# AT NAME. Its store is started again as that copy's, unless it is already.
+declare_copy() { [[ ${store_args[$1]} == *--copy* ]] || { end "${store_at[$1]}"; store ${store_args[$1]} --copy "$2"; }; }
 format() { store "$@" --size 256MiB; "$S" mkfs ${KEYS:---no-tls} --store "${!3}" >/dev/null || exit 2; }                 # MACHINE DISK AT
 # MACHINE AT. It keeps its address wherever the disk goes, unless PORT says otherwise.
 server() {
@@ -74,9 +76,9 @@ old() {
     [[ $why == *"is old"* ]] || wrong "the claim is refused for another reason: $why"
     stays_closed "$2"
 }
-# It stays closed until the claim that follows AT is given, and is then served. For `copy NAME` the server is started again as the copy's.
+# It stays closed until the claim that follows AT is given, and is then served. For `copy NAME` the store and the server are started again as the copy's.
 claimed() {
-    [[ $3 == copy ]] && { COPY= closed "$1" "$2"; end "${server_at[$2]}"; local COPY=$4; }
+    [[ $3 == copy ]] && { COPY= closed "$1" "$2"; end "${server_at[$2]}"; declare_copy "$2" "$4"; local COPY=$4; }
     closed "$1" "$2"
     try_claim "$2" "${@:3}" || wrong "\`shoal claim ${*:3}\` is refused: $why"
     leads "$2"

@@ -4,3 +4,4 @@
 r() { timeout 90 rbd "$@" 2>/dev/null || exit 2; }
 image() { for name; do declare -g "$name=rbd:rbd/$name"; done; }
 format() { image "$1"; r create --size 128M --image-feature layering "$1"; "$S" mkfs --no-tls --store "${!1}" >/dev/null || exit 2; }
+declare_copy() { r image-meta set "${!1#rbd:}" shoal.copy "$2"; }

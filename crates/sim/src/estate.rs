@@ -24,6 +24,8 @@ use crate::world::{Blow, Machine, Outcome, Physics, Process, World};
 
 pub const STORES: [Machine; 2] = [Machine::Store(0), Machine::Store(1)];
 pub const SERVERS: [Machine; 3] = [Machine::Server(0), Machine::Server(1), Machine::Server(2)];
+/// The copy that every store is started for, so that only witnesses stand in the way of its claim.
+pub const DRILL: &str = "drill";
 pub const DISKS: usize = 3;
 /// For a disk to open and a node to join, when nothing is in the way. It covers the lease of a node that has died.
 const PATIENCE: Duration = Duration::from_secs(40);

@@ -70,7 +70,7 @@ impl Notebook for StateDir {
 
 /// Gives why it has ended.
 pub async fn store(env: &Env, medium: Arc<Memory>, listener: Box<dyn Listener>, witness: &Witness) -> String {
-    match Store::with_roster(env, medium).await {
+    match Store::with_roster(env, medium).await.inspect(|store| store.declare_copy(crate::estate::DRILL)) {
         Err(error) => error.to_string(),
         Ok(store) => futures::select_biased! {
             error = store.serve(listener).fuse() => error.to_string(),

@@ -22,7 +22,6 @@ use shoal_format::witness::Phase;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::attendance::Attendance;
-use crate::home::{Home, may_become_copy};
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::{Refusal, Shared};
@@ -168,13 +167,9 @@ impl Gate {
         opened
     }
 
-    pub fn home(&self) -> Home {
-        self.shared.medium.birth().map_or(Home::Unrecorded, |birth| Home::At(birth.time))
-    }
-
     pub fn may_become_copy(&self, name: &str) -> bool {
-        let declared = self.shared.declared_copy.get().map(String::as_str);
-        may_become_copy(&self.inner.lock().state, self.shared.medium.birth(), declared, name)
+        self.shared.declared_copy.get().is_some_and(|declared| declared == name)
+            && !self.inner.lock().state.is_part_of_copy(name)
     }
 
     pub fn flushed(&self, flushes: u64) {
@@ -236,7 +231,6 @@ impl Gate {
                         drop(inner);
                         return Ok(self.answer(false));
                     }
-                    inner.state.home = self.home();
                     victims = inner.shut_out();
                 }
                 _ if !matches!(session.access(), Access::Leader(_)) => {
@@ -257,11 +251,7 @@ impl Gate {
                 Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::Resign => state.lead.address = None,
-                Control::Admit(nodes) => {
-                    state.admit(&nodes);
-                    // A disk that has just been added had no file yet when its lead was taken.
-                    state.home = self.home();
-                }
+                Control::Admit(nodes) => state.admit(&nodes),
                 Control::Fence(nodes) => {
                     state.fence(&nodes);
                     victims = inner.shut_out();

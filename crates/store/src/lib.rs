@@ -14,7 +14,6 @@ mod dialect;
 mod earlier_release;
 mod gate;
 mod handshake;
-mod home;
 mod medium;
 mod offline;
 mod opening;
@@ -35,7 +34,6 @@ use crate::connection::Connection;
 use crate::data::Data;
 use crate::earlier_release::EarlierRelease;
 use crate::gate::Gate;
-pub use crate::home::Birth;
 pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
 use crate::state::State;
@@ -150,7 +148,8 @@ impl Store {
         Ok(())
     }
 
-    /// The operator's word that the disk is meant for the copy with this name, though nothing may tell it from its original.
+    /// The operator's word that the disk is meant for the copy with this name. No claim of a copy is taken without it,
+    /// since nothing else tells a copy from an original that was moved.
     pub fn declare_copy(&self, name: &str) {
         self.shared.declared_copy.get_or_init(|| name.into());
     }

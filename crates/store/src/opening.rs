@@ -12,7 +12,6 @@ use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Report, RollCall, Ros
 
 use crate::Refusal;
 use crate::gate::{Gate, Inner, Session};
-use crate::state::State;
 
 /// How long the answer to a report waits for news. So this is how often a witness reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -157,12 +156,7 @@ impl Gate {
             inner.hang_up();
             inner.attendance.enter(Phase::Open, env.now());
         };
-        let home = self.home();
-        let change = move |state: &mut State| {
-            state.home = home;
-            state.overrule(&kind, disk);
-        };
-        self.save_first(change, then).await
+        self.save_first(move |state| state.overrule(&kind, disk), then).await
     }
 
     /// For a disk that is about to be labelled. The caller saves.

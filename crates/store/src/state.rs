@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,6 @@ use shoal_format::{Incarnation, Term, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Medium;
-use crate::home::Home;
 
 /// The boots that are remembered.
 const HISTORY: usize = 256;
@@ -44,10 +44,21 @@ pub struct State {
     /// Only a volume's first disk has one.
     pub roster: Option<Roster>,
     pub copy: Option<Fork>,
-    pub home: Home,
+    since_claim: SinceClaim,
     /// How far the disk had come when this process found it.
     #[serde(skip)]
     found: Progress,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum SinceClaim {
+    /// Or it has never been claimed as a copy.
+    #[default]
+    Led,
+    /// The claim that made it a copy may have been interrupted.
+    UnledCopy,
+    /// As `Led`. Stored states may have this, with a time that nothing reads.
+    LedAt(Duration),
 }
 
 impl State {
@@ -100,8 +111,15 @@ impl State {
         let last_node = Incarnation(self.admitted.last().map_or(0, |last| *last.end()));
         self.copy = kind.copy(None).map(|copy| Fork { last_node, ..copy.clone() });
         if self.copy.is_some() {
-            self.home = Home::Nowhere;
+            self.since_claim = SinceClaim::UnledCopy;
         }
+    }
+
+    /// Whether it is a further disk that a copy of this name is using, and would be left without.
+    pub fn is_part_of_copy(&self, name: &str) -> bool {
+        self.roster.is_none()
+            && self.since_claim != SinceClaim::UnledCopy
+            && self.copy.as_ref().is_some_and(|copy| copy.name == name)
     }
 
     pub fn enrol(&mut self, id: WitnessId, member: Member) {
@@ -160,6 +178,7 @@ impl State {
         if takes {
             let beat = (self.lead.beat + 1).max(self.past.now.boot << BEAT_BITS);
             (self.lead, self.token) = (Lead { term, beat, address: Some(address) }, token);
+            self.since_claim = SinceClaim::Led;
         }
         takes
     }

@@ -49,15 +49,15 @@ impl NbdDisk {
         .await
     }
 
-    /// Fails if the claim is of a copy, and the store has no proof that its disk is one.
+    /// Fails if the claim is of a copy, and the store wasn't started as that copy's.
     pub(super) async fn refuse_original(&self, claim: &Claim) -> Result<()> {
         let ClaimKind::Copy(copy) = &claim.kind else { return Ok(()) };
         if self.ask(Control::MayBecomeCopy(copy.name.clone())).await?.yes {
             return Ok(());
         }
         Err(Error::Volume(format!(
-            "the disk at {} is no copy, as far as its store can tell; nothing was changed. Name its copy. \
-             If it is a snapshot or a copied device, start its store with --copy {}",
+            "the disk at {} is no copy, as far as its store can tell; nothing was changed. \
+             If it is a new copy, start its store with --copy {}",
             self.store.name, copy.name
         )))
     }

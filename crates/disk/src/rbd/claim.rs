@@ -4,6 +4,7 @@
 //! it is cut short no two are open, and it can be given again. A rival that comes later closes this claim's image in turn,
 //! and the last step then fails.
 
+use std::ffi::CStr;
 use std::io;
 use std::time::Duration;
 
@@ -18,6 +19,10 @@ use super::{marks, stamp};
 
 /// A leader beats many times in this long.
 const STILLNESS: Duration = Duration::from_secs(2);
+
+/// The key of an image's metadata that names the copy which it is meant for. Nothing else tells a copy from an original
+/// that was moved. Each claim uses it up, since `rbd cp` would pass it on.
+const DECLARATION: &CStr = c"shoal.copy";
 
 /// A refusal is for the operator.
 pub type Verdict<T> = io::Result<Result<T, String>>;
@@ -101,6 +106,19 @@ fn is_led(record: &Record) -> io::Result<bool> {
 
 /// It changes nothing.
 pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
+    let verdict = check_record(record, label, kind)?;
+    Ok(match kind {
+        ClaimKind::Copy(copy) if verdict.is_ok() && !record.image.has_meta(DECLARATION, &copy.name)? => {
+            Err(format!(
+                "the image named as disk {} is no copy, as far as it says. If it is a new copy: rbd image-meta set POOL/IMAGE shoal.copy {}",
+                label.index, copy.name
+            ))
+        }
+        _ => verdict,
+    })
+}
+
+fn check_record(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
     match (label.index, kind) {
         (0, _) => check_first(record, label.volume, kind),
         // A new copy has no record. One that an interrupted claim has opened has this name.
@@ -139,6 +157,7 @@ pub fn carry_out(record: &Record, writable: &Image, label: &Label, kind: &ClaimK
         Ok(Some(formers)) => formers,
         done => return Ok(done.map(drop)),
     };
+    writable.remove_meta(DECLARATION)?;
     let interrupted = || Ok(Err("another claim, or a server, has come in between; try again".into()));
     let Some(term) = record.entry.close(None)? else { return interrupted() };
     for (former, furthest) in &formers.entries {

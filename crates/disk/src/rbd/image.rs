@@ -116,6 +116,28 @@ impl Image {
         })
     }
 
+    /// Whether `rbd image-meta` has given the key this value. Blocks.
+    pub fn has_meta(&self, key: &CStr, value: &str) -> io::Result<bool> {
+        let wanted = text(value)?.into_bytes_with_nul();
+        let (mut found, handle) = (vec![0u8; wanted.len()], self.open.handle);
+        // SAFETY: there is that much room.
+        match unsafe {
+            sys::rbd_metadata_get(handle, key.as_ptr(), found.as_mut_ptr().cast(), &mut wanted.len())
+        } {
+            result if [-libc::ENOENT, -libc::ERANGE].contains(&result) => Ok(false),
+            result => checked(result).map(|()| found == wanted),
+        }
+    }
+
+    /// Blocks.
+    pub fn remove_meta(&self, key: &CStr) -> io::Result<()> {
+        // SAFETY: the image is open.
+        match unsafe { sys::rbd_metadata_remove(self.open.handle, key.as_ptr()) } {
+            result if result == -libc::ENOENT => Ok(()),
+            result => checked(result),
+        }
+    }
+
     pub fn pool(&self) -> &Arc<Pool> {
         &self.open.pool
     }

@@ -155,6 +155,8 @@ libraries! {
     pub fn rbd_open_read_only(pool: Handle, name: Text, image: *mut Handle, snapshot: Text) -> c_int;
     pub fn rbd_close(image: Handle) -> c_int;
     pub fn rbd_get_id(image: Handle, id: *mut c_char, room: usize) -> c_int;
+    pub fn rbd_metadata_get(image: Handle, key: Text, value: *mut c_char, room: *mut usize) -> c_int;
+    pub fn rbd_metadata_remove(image: Handle, key: Text) -> c_int;
     pub fn rbd_get_size(image: Handle, size: *mut u64) -> c_int;
     pub fn rbd_get_features(image: Handle, features: *mut u64) -> c_int;
     pub fn rbd_get_data_pool_id(image: Handle) -> i64;

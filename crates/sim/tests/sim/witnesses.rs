@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use shoal_format::Incarnation;
 use shoal_format::witness::ClaimKind::{self, Latest, Restore};
 use shoal_format::witness::Fork;
-use shoal_sim::estate::{DISKS, Estate, SERVERS, STORES};
+use shoal_sim::estate::{DISKS, DRILL, Estate, SERVERS, STORES};
 
 use super::*;
 
@@ -16,7 +16,6 @@ const T: Machine = STORES[1];
 const A: Machine = SERVERS[0];
 const B: Machine = SERVERS[1];
 const C: Machine = SERVERS[2];
-const DRILL: &str = "drill";
 /// All notes are durable after this long.
 const NOTED: Duration = Duration::from_secs(3);
 

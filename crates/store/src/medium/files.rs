@@ -17,7 +17,6 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, SeekFrom};
@@ -31,7 +30,6 @@ use super::common::{
 use super::roll::{Roll, chunk_name};
 use super::state_file::{Layout, StateFile};
 use super::{Medium, cache, parts, sys};
-use crate::Birth;
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
 const CHUNK_BYTES: u64 = 1 << 40;
@@ -56,7 +54,6 @@ pub struct Files {
 
 struct Chunk {
     file: File,
-    birth: Option<Birth>,
     dirty: AtomicBool,
     /// The length that its header has, and that which is durable. The header must never be ahead, even after a crash.
     lengths: Mutex<[u64; 2]>,
@@ -65,13 +62,7 @@ struct Chunk {
 impl Chunk {
     fn new(file: File) -> Self {
         sys::expect_random_reads(&file);
-        Self { birth: Self::birth(&file), file, dirty: false.into(), lengths: Mutex::default() }
-    }
-
-    fn birth(file: &File) -> Option<Birth> {
-        let metadata = file.metadata().ok()?;
-        let (born, changed) = (metadata.created().ok()?, metadata.modified().ok()?);
-        Some(Birth { time: born.duration_since(UNIX_EPOCH).ok()?, has_older_bytes: changed < born })
+        Self { file, dirty: false.into(), lengths: Mutex::default() }
     }
 
     /// Fails if it is shorter than it once was. A length that can't be read says nothing.
@@ -247,10 +238,6 @@ impl Files {
 }
 
 impl Medium for Files {
-    fn birth(&self) -> Option<Birth> {
-        self.chunk(0)?.birth
-    }
-
     fn size(&self) -> u64 {
         self.size
     }

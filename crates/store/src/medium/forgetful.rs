@@ -112,10 +112,6 @@ impl<M: Medium> Medium for Forgetful<M> {
         })
     }
 
-    fn birth(&self) -> Option<crate::Birth> {
-        self.medium.birth()
-    }
-
     fn raise_version(&self) -> io::Result<()> {
         self.medium.raise_version()
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -11,15 +10,12 @@ use rand::{RngExt, SeedableRng};
 use shoal_format::limits::SECTOR;
 
 use super::{Medium, parts};
-use crate::Birth;
 
 static ZEROS: [u8; SECTOR as usize] = [0; SECTOR as usize];
 
 /// Sparse: only what is written takes memory. A clone is an independent copy, as of that moment.
 pub struct Memory {
     size: u64,
-    /// Later for a clone than for its original.
-    born: Duration,
     /// `None` once it has lost power.
     contents: Mutex<Option<Contents>>,
 }
@@ -49,11 +45,7 @@ impl Contents {
 
 impl Memory {
     pub fn new(size: u64) -> Self {
-        Self {
-            size: size - size % SECTOR,
-            born: Duration::ZERO,
-            contents: Mutex::new(Some(Contents::default())),
-        }
+        Self { size: size - size % SECTOR, contents: Mutex::new(Some(Contents::default())) }
     }
 
     /// Cuts the power, and returns the medium as it comes back. Each sector that wasn't flushed holds
@@ -79,7 +71,7 @@ impl Memory {
                 contents.put(sector, version);
             }
         }
-        Self { size: self.size, born: self.born, contents: Mutex::new(Some(contents)) }
+        Self { size: self.size, contents: Mutex::new(Some(contents)) }
     }
 
     /// The bytes that are not holes.
@@ -95,19 +87,11 @@ impl Memory {
 
 impl Clone for Memory {
     fn clone(&self) -> Self {
-        Self {
-            size: self.size,
-            born: self.born + Duration::from_secs(1),
-            contents: Mutex::new(self.contents.lock().clone()),
-        }
+        Self { size: self.size, contents: Mutex::new(self.contents.lock().clone()) }
     }
 }
 
 impl Medium for Memory {
-    fn birth(&self) -> Option<Birth> {
-        Some(Birth { time: self.born, has_older_bytes: false })
-    }
-
     fn size(&self) -> u64 {
         self.size
     }

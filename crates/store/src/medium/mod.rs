@@ -18,17 +18,10 @@ pub use files::Files;
 pub use forgetful::Forgetful;
 pub use memory::Memory;
 
-use crate::Birth;
-
-/// Every call but [`Medium::size`], [`Medium::birth`] and [`Medium::read_cached`] may block, and many run at once.
+/// Every call but [`Medium::size`] and [`Medium::read_cached`] may block, and many run at once.
 /// Ranges are inside the medium, and those of writes and discards are whole sectors.
 pub trait Medium: Send + Sync {
     fn size(&self) -> u64;
-
-    /// `None` if nothing tells it from a copy.
-    fn birth(&self) -> Option<Birth> {
-        None
-    }
 
     /// Holes read as zeros.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -285,7 +285,7 @@ fn a_copy_knows_its_originals_nodes_and_leaves_that_open_until_it_is_promoted() 
         leader.enlist(&label, None).await.unwrap();
         let node = join(&*original, &*leader, 5).await;
         leader.anchor().await.unwrap();
-        shell(&format!("rbd cp {name} {name}-copy"));
+        shell(&format!("rbd cp {name} {name}-copy && rbd image-meta set {name}-copy shoal.copy drill"));
 
         let fork = |last| Fork { name: "drill".into(), id: 3, last_node: Incarnation(last) };
         claim_as(&label, &*device("-copy"), ClaimKind::Copy(fork(0))).await.unwrap();
