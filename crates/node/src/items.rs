@@ -15,6 +15,7 @@ use shoal_format::key::range;
 use shoal_format::{DiskAddr, Ino, Key, KeyRange, Kind};
 
 use crate::changes::{Changed, Changes, OVERHEAD, cost};
+use crate::search::Activity;
 use crate::sieves::Sieves;
 
 pub type Value = Arc<[u8]>;
@@ -47,6 +48,7 @@ pub struct Items {
     known: RangeSet<Key>,
     clean_cost: u64,
     pub sieves: Sieves,
+    pub activity: Activity,
     /// A fill is void once any of its range has been forgotten.
     fills: Vec<(FillId, KeyRange)>,
     last_fill: u64,
@@ -99,6 +101,9 @@ impl Items {
 
     /// Changes an item that it knows. `None` deletes. Gives how much the open set's cost grew.
     pub fn set(&mut self, key: Key, value: Option<Value>) -> u64 {
+        if key.kind == Kind::Inode {
+            self.activity.note_change(key.ino);
+        }
         let (open, new) = (&mut self.open, cost(&key, value.as_ref()));
         let old = match open.items.entry(key) {
             Entry::Occupied(mut changed) => {

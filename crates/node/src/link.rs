@@ -298,6 +298,7 @@ impl State {
                 self.own_runs.extend(commit.run.map(|run| (*number, run)));
                 self.own_runs.retain(|(number, _)| *number > self.main.floor);
                 self.hear(news.clone());
+                self.items.frozen.iter().for_each(|frozen| self.items.activity.note_commit(*number, frozen));
                 self.finish_commit();
             }
             (ToServer::Call { call: Call::Inodes { .. }, .. }, Reply::Inodes(inos)) => {

@@ -18,6 +18,7 @@ mod explain;
 mod found;
 mod gaps;
 mod given;
+mod meanwhile;
 mod metered;
 mod once;
 mod own;
@@ -46,6 +47,7 @@ pub use self::covered::{Astray, Cover, Covered, Witness};
 pub use self::explain::{EXPLAINING, Explainer};
 pub use self::found::Found;
 use self::given::Given;
+pub use self::meanwhile::Activity;
 use self::metered::Metered;
 pub use self::once::{Batches, Once, Pass};
 use self::own::Overlay;
@@ -362,7 +364,9 @@ impl Search {
         if !asked.is_sound() {
             return Ok(false);
         }
-        let (overlay, parents) = core.with(|state| (core.own.overlay(state), own::parents(state, &asked)));
+        let (overlay, parents, meanwhile) = core.with(|state| {
+            (core.own.overlay(state), own::parents(state, &asked), state.items.activity.watch())
+        });
         asked.outlines = (trails && sifter.trial.is_none()).then_some((sifter.top, parents));
         let mut overlay = overlay?;
         if trails && matches!(overlay, Overlay::Impossible) {
@@ -376,7 +380,7 @@ impl Search {
             _ => return Err(Error::unexpected()),
         };
         let (all, sifted) =
-            sifter.sift_from(HeadStart { overlay, view, trails, outlines }, core, &inos).await?;
+            sifter.sift_from(HeadStart { overlay, meanwhile, view, trails, outlines }, core, &inos).await?;
         self.advance(all, &inos, sifted, progress);
         Ok(true)
     }

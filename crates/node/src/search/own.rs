@@ -6,13 +6,15 @@
 
 use shoal_format::inode::Head;
 use shoal_format::tag::Change;
-use shoal_format::wire::Matching;
+use shoal_format::wire::{Matching, View};
 use shoal_format::{Incarnation, Ino, Key, Tag};
 
+use super::meanwhile::Meanwhile;
 use super::metered::Metered;
 use super::paths::{Inodes, Known};
 use super::sifter::Sifter;
 use crate::Result;
+use crate::changes::{Changed, Changes};
 use crate::state::State;
 
 /// The most of our changes that are copied under the node's mutex. More are committed instead.
@@ -119,38 +121,73 @@ fn reshapes(state: &State) -> bool {
     state.items.uncommitted().any(|changes| changes.reshapes)
 }
 
-/// The committed directories above the files that match by our own changes alone. It only saves asking for them later.
-pub fn parents(state: &State, asked: &Matching) -> Vec<Ino> {
-    let has_all = |ino: &Ino| asked.tags.iter().all(|(_, own)| own.binary_search(&(*ino, true)).is_ok());
-    let parent =
-        |ino: &Ino| Some(Head::decode(state.items.changed(&Key::inode(*ino))?.as_deref()?).ok()?.parent);
-    let files = asked.tags[0].1.iter().map(|(ino, _)| *ino).filter(has_all).take(MAX_PARENTS);
-    files.filter_map(|file| std::iter::successors(parent(&file), parent).take(MAX_PARENTS).last()).collect()
+/// An inode as the last of `layers` to change it left it.
+fn latest<'a>(layers: &[&'a Changes], ino: Ino) -> Option<&'a Changed> {
+    layers.iter().rev().find_map(|changes| changes.items.get(&Key::inode(ino)))
 }
 
-/// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.
+/// A directory as it was made, if that was in `layers`. Another node may have moved it before a later one.
+fn made<'a>(layers: &[&'a Changes], dir: Ino) -> Option<&'a Changed> {
+    layers.iter().find_map(|changes| changes.items.get(&Key::inode(dir))).filter(|it| it.before.is_none())
+}
+
+/// The committed directories above the files that match by our own changes alone. It only saves asking for them later.
+pub fn parents(state: &State, asked: &Matching) -> Vec<Ino> {
+    let layers = Vec::from_iter(state.items.uncommitted());
+    let has_all = |ino: &Ino| asked.tags.iter().all(|(_, own)| own.binary_search(&(*ino, true)).is_ok());
+    let parent = |inode: Option<&Changed>| Some(Head::decode(inode?.value.as_deref()?).ok()?.parent);
+    let files = asked.tags[0].1.iter().map(|(ino, _)| *ino).filter(has_all).take(MAX_PARENTS);
+    let above =
+        |file| std::iter::successors(parent(latest(&layers, file)), |dir| parent(made(&layers, *dir)));
+    files.filter_map(|file| above(file).take(MAX_PARENTS).last()).collect()
+}
+
+/// What [`inodes`] would have given when `view` was asked for, less what that view has. `None` if that can't be told.
+///
+/// Each of those files stayed as it was, and under our lock, from then until after the view was taken. One that we have
+/// changed since may by now be in a directory which the view has in another place.
+pub fn inodes_as_asked(
+    state: &State,
+    (then, meanwhile): (Standing, &Meanwhile),
+    view: View,
+    inos: &[Ino],
+    sifter: &Sifter,
+) -> Result<Option<Inodes>> {
+    let now = Standing::of(state).filter(|now| now.who == then.who);
+    let Some(commits) = now.and_then(|now| meanwhile.commits_after(view.upto, now.done - then.done)) else {
+        return Ok(None);
+    };
+    let layers = Vec::from_iter(commits.iter().map(|changes| &**changes).chain(state.items.uncommitted()));
+    Ok(inodes(&layers, inos, sifter)?.filter(|inodes| {
+        let ours = Vec::from_iter(inos.iter().copied().filter(|ino| inodes.contains_key(ino)));
+        !meanwhile.may_have_changed(&state.items.activity, &ours)
+    }))
+}
+
+/// Those of `inos` that `layers` change, and the new directories above them. `None` if the changes go beyond that.
 ///
 /// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
 /// haven't changed.
-pub fn inodes(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<Inodes>> {
-    if reshapes(state) {
+pub fn inodes(layers: &[&Changes], inos: &[Ino], sifter: &Sifter) -> Result<Option<Inodes>> {
+    if layers.iter().any(|changes| changes.reshapes) {
         return Ok(None);
     }
     let mut inodes = Inodes::default();
     for mut ino in inos.iter().copied() {
+        let mut is_hit = true;
         while !inodes.contains_key(&ino)
-            && let Some(value) = state.items.changed(&Key::inode(ino))
+            && let Some(Changed { value, .. }) = if is_hit { latest(layers, ino) } else { made(layers, ino) }
         {
             let inode = Known::decode(value.as_deref(), sifter.caller, sifter.trial.is_some())?;
             // Attributes that have spilled are not in the inode.
-            let lacks_tags = inode.as_ref().is_some_and(Known::has_spilled)
-                && sifter.trial.is_some()
-                && inos.binary_search(&ino).is_ok();
+            let lacks_tags =
+                inode.as_ref().is_some_and(Known::has_spilled) && sifter.trial.is_some() && is_hit;
             if lacks_tags || inodes.len() == MAX_INODES {
                 return Ok(None);
             }
             let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
             inodes.insert(std::mem::replace(&mut ino, parent), inode);
+            is_hit = inos.binary_search(&ino).is_ok();
         }
     }
     Ok(Some(inodes))

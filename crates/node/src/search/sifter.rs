@@ -15,6 +15,7 @@ use tracing::error;
 
 use super::covered::Astray;
 use super::found::Found;
+use super::meanwhile::Meanwhile;
 use super::metered::Metered;
 use super::own::{self, Overlay, Standing};
 use super::paths::{Batch, Inodes};
@@ -95,17 +96,14 @@ impl<'a> Sifter<'a> {
         inos: &[Ino],
     ) -> Result<(Vec<Found>, usize)> {
         assert!(inos.len() <= BATCH);
-        // Taken only now, so that it is no older than any commit of ours that the view has.
         let inodes = match start.overlay {
             _ if start.trails.is_empty() && start.outlines.is_empty() || !self.caller.covered.is_empty() => {
                 None
             }
             Overlay::Needless => Some(Inodes::default()),
-            Overlay::Possible(standing) => {
-                core.with(
-                    |state| if standing.holds(state) { own::inodes(state, inos, self) } else { Ok(None) },
-                )?
-            }
+            Overlay::Possible(standing) => core.with(|state| {
+                own::inodes_as_asked(state, (standing, &start.meanwhile), start.view, inos, self)
+            })?,
             Overlay::Impossible => None,
         };
         if let Some(inodes) = inodes {
@@ -233,10 +231,11 @@ fn overlay(
 ) -> Result<Option<(Inodes, Option<Standing>)>> {
     Ok(match core.own.overlay(state)? {
         Overlay::Needless => Some(Default::default()),
-        Overlay::Possible(standing) => own::inodes(state, inos, sifter)?.map(|inodes| {
-            let standing = (!inodes.is_empty()).then_some(standing);
-            (inodes, standing)
-        }),
+        Overlay::Possible(standing) => own::inodes(&Vec::from_iter(state.items.uncommitted()), inos, sifter)?
+            .map(|inodes| {
+                let standing = (!inodes.is_empty()).then_some(standing);
+                (inodes, standing)
+            }),
         Overlay::Impossible => None,
     })
 }
@@ -245,6 +244,7 @@ fn overlay(
 pub struct HeadStart {
     /// As of just before they were asked for.
     pub overlay: Overlay,
+    pub meanwhile: Meanwhile,
     pub view: View,
     pub trails: Vec<Trail>,
     pub outlines: Vec<(Ino, Option<Bytes>)>,

@@ -77,3 +77,53 @@ fn a_commit_that_was_saved_but_not_acknowledged_before_a_fence_hides_no_later_ch
         },
     );
 }
+
+#[test]
+fn a_slow_answer_is_not_mixed_with_an_inode_that_has_changed_here_since() {
+    for moves_it_itself in [false, true] {
+        play(0..3, followers::always(), async |cluster, [reader, mover]| {
+            let directory = async |dir, name| mover.create(dir, name, FileType::Directory).await.unwrap();
+            let other = reader.create(Ino::ROOT, "other", FileType::Regular).await.unwrap();
+            let (first, second) = (directory(Ino::ROOT, "first").await, directory(Ino::ROOT, "second").await);
+            let shelf = directory(first, "shelf").await;
+            let file = tagged_file(&mover, "cast").await;
+            mover.sync().await.unwrap();
+            let standby = followers::go_to_standby(cluster, &reader).await;
+
+            reader.write(other, 0, "unsynced".into()).await.unwrap();
+            cluster.world.cut(standby, reader.process.machine, LONG);
+            let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
+                cluster.world.sleep(SECOND).await;
+                rename(&mover, "shelf", first, second).await;
+                rename(if moves_it_itself { &reader } else { &mover }, "cast", Ino::ROOT, shelf).await;
+                reader.write(file, 0, "later".into()).await.unwrap();
+                cluster.world.heal();
+            });
+            let path = String::from_utf8(hits.unwrap().remove(0).path).unwrap();
+            assert!(["cast", "second/shelf/cast"].contains(&&*path), "{path}");
+        });
+    }
+}
+
+#[test]
+fn commits_that_overtake_an_answer_cost_the_search_nothing() {
+    play(0..3, followers::always(), async |cluster, [reader, mover]| {
+        let old = mover.create(Ino::ROOT, "old", FileType::Directory).await.unwrap();
+        let standby = followers::go_to_standby(cluster, &reader).await;
+        let new = reader.create(old, "new", FileType::Directory).await.unwrap();
+        let file = reader.create(new, "cast", FileType::Regular).await.unwrap();
+        reader.tag(file, "a", "x").await.unwrap();
+
+        cluster.world.cut(standby, reader.process.machine, LONG);
+        let answers = cluster.world.count(Mark::SearchAnsweredByStandby);
+        let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
+            cluster.world.sleep(SECOND).await;
+            rename(&mover, "cast", new, old).await;
+            rename(&mover, "new", old, Ino::ROOT).await;
+            reader.create(new, "later", FileType::Directory).await.unwrap();
+            cluster.world.heal();
+        });
+        assert_eq!(Vec::from_iter(hits.unwrap().into_iter().map(|hit| hit.path)), [b"old/new/cast"]);
+        assert_eq!(cluster.world.count(Mark::SearchAnsweredByStandby), answers + 1);
+    });
+}
