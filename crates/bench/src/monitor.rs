@@ -133,6 +133,7 @@ fn traffic_between(then: &[Traffic], now: &[Traffic]) -> Option<Traffic> {
         writes: growth(|traffic| traffic.writes)?,
         bytes_written: growth(|traffic| traffic.bytes_written)?,
         flushes: growth(|traffic| traffic.flushes)?,
+        read_errors: growth(|traffic| traffic.read_errors)?,
     })
 }
 

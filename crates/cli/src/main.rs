@@ -11,6 +11,7 @@ mod check;
 mod claim;
 mod compact;
 mod daemon;
+mod disks;
 mod du;
 mod fstab;
 mod give_up;
@@ -122,6 +123,8 @@ enum Command {
     Mkfs(mkfs::Mkfs),
     /// Say which disk is the volume, after a move, a restore or a copy
     Claim(claim::Claim),
+    /// Show each disk's use, latency and errors
+    Disks(disks::Disks),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
     /// Turn on what this release adds, once every process runs it
@@ -185,6 +188,7 @@ impl Command {
             Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
+            Command::Disks(disks) => disks.run(),
             Command::AddDisk(add) => add.run(),
             Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),

@@ -24,6 +24,11 @@ impl Extent {
         Self { start: DiskAddr(start), len: end - start }
     }
 
+    /// Every address that this disk could have.
+    pub fn whole_disk(index: usize) -> Self {
+        Self { start: DiskAddr::new(index, 0), len: DiskAddr::MAX_DISK_SIZE }
+    }
+
     pub fn end(self) -> DiskAddr {
         self.start + self.len
     }
@@ -105,6 +110,10 @@ impl ExtentSet {
         self.ranges.overlapping(start..end).map(move |r| Extent::of(&(r.start.max(start)..r.end.min(end))))
     }
 
+    pub fn bytes_within(&self, extent: Extent) -> u64 {
+        self.within(extent).map(|part| part.len).sum()
+    }
+
     /// What is in both. It goes through `self`, which had better be the smaller.
     #[must_use]
     pub fn shared_with(&self, other: &ExtentSet) -> ExtentSet {
@@ -114,7 +123,7 @@ impl ExtentSet {
     /// Adds `extent`, whether or not some of it is there already.
     pub fn insert(&mut self, extent: Extent) {
         if extent.len > 0 {
-            self.bytes += extent.len - self.within(extent).map(|part| part.len).sum::<u64>();
+            self.bytes += extent.len - self.bytes_within(extent);
             self.ranges.insert(extent.range());
         }
     }
@@ -122,7 +131,7 @@ impl ExtentSet {
     /// Removes whatever part of `extent` is there.
     pub fn remove(&mut self, extent: Extent) {
         if extent.len > 0 {
-            self.bytes -= self.within(extent).map(|part| part.len).sum::<u64>();
+            self.bytes -= self.bytes_within(extent);
             self.ranges.remove(extent.range());
         }
     }

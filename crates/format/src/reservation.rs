@@ -198,4 +198,6 @@ pub struct Traffic {
     pub writes: u64,
     pub bytes_written: u64,
     pub flushes: u64,
+    /// Reads that the medium failed. A write or a flush that fails stops the store.
+    pub read_errors: u64,
 }

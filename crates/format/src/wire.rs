@@ -88,6 +88,8 @@ pub enum Purpose {
     Warden(Incarnation),
     /// A member that has [forfeited](crate::forfeit) locks asks to be closed. Answered by [`Greeting::Fenced`].
     Retire(Incarnation),
+    /// Answered by [`Greeting::Disks`].
+    Disks,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -152,6 +154,7 @@ pub enum Greeting {
     Working,
     /// The node is to give up these locks, and say hello again.
     Forfeited(crate::forfeit::Forfeited),
+    Disks(Vec<crate::disks::DiskReport>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

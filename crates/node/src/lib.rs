@@ -56,7 +56,7 @@ pub use crate::fs::{
 };
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
-pub use crate::operator::{order, status};
+pub use crate::operator::{disks, order, status};
 pub use crate::quotas::ListedQuota;
 pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{

@@ -7,6 +7,7 @@ use shoal_disk::recover::recover_to_horizon;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::Env;
 use shoal_format::Settings;
+use shoal_format::disks::DiskReport;
 use shoal_format::status::Status;
 use shoal_format::wire::{Call, Greeting, Objection, Order, Purpose};
 
@@ -92,6 +93,19 @@ async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration
             Ok(Greeting::Obeyed(outcome)) => {
                 return outcome.map_err(|objection| Error::Refused(objection.why));
             }
+            other => return other.and(Err(Error::unexpected())),
+        }
+    }
+}
+
+/// The leader's account of each disk. It outlasts failovers, for about `patience`.
+pub async fn disks(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Result<Vec<DiskReport>> {
+    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
+    loop {
+        match session::greet(env, &volume, patience, || Purpose::Disks).await.map(|greeted| greeted.greeting)
+        {
+            Err(Error::NoLeader(_)) if env.now() < until => env.sleep(patience / 256).await,
+            Ok(Greeting::Disks(disks)) => return Ok(disks),
             other => return other.and(Err(Error::unexpected())),
         }
     }

@@ -11,6 +11,7 @@
 //! | `leader`, `standby` | Start the parts, and stop them |
 //! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
+//! | `disks` | Its account of each disk |
 //! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
 //! | `scrub` | Reads the whole volume, slowly, to find damage |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
@@ -26,6 +27,7 @@ mod backlog;
 mod bulletin;
 mod compact;
 mod damaged_data;
+mod disks;
 mod duty;
 mod election;
 mod events;

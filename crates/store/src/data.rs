@@ -57,7 +57,10 @@ impl Data {
         });
         looking.await.map_err(|error| match error.raw_os_error() {
             // A bad sector is the reader's problem, and no reason to stop serving the rest.
-            Some(libc::EIO) => Refusal::Error(error::IO),
+            Some(libc::EIO) => {
+                self.shared.traffic.lock().read_errors += 1;
+                Refusal::Error(error::IO)
+            }
             _ => self.shared.stop(error),
         })
     }

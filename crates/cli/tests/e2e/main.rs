@@ -8,6 +8,7 @@ mod changes;
 mod compact;
 mod damage;
 mod deploying;
+mod disks;
 mod durability;
 mod faults;
 mod fill;

@@ -61,7 +61,7 @@ pub async fn greet(
         return refuse(Greeting::WrongVolume);
     }
     // An operator's command reads no item, so it may be of any release that we can talk to.
-    if matches!(hello.purpose, Purpose::Status | Purpose::Order(_)) {
+    if matches!(hello.purpose, Purpose::Status | Purpose::Disks | Purpose::Order(_)) {
         return answer(parts, hello, outbox).await.map(|_| None);
     }
     let entry = match parts.reporter.peers.enter(release) {
@@ -86,6 +86,10 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
         Hello { purpose: Purpose::Status, .. } => {
             let (traffic, _) = futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
             Greeting::Status(Box::new(status::report(&parts.reporter, traffic)))
+        }
+        Hello { purpose: Purpose::Disks, .. } => {
+            parts.heartbeat.confirm().await;
+            Greeting::Disks(crate::disks::report(&parts.reporter).await)
         }
         Hello { purpose: Purpose::Help { name, threads }, .. } => {
             return Ok(Some(Peer::Helper { name, threads }));

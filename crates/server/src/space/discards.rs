@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use shoal_disk::{Result, Volume};
 use shoal_env::Mark;
-use shoal_format::{DiskAddr, Extent, ExtentSet};
+use shoal_format::{Extent, ExtentSet};
 
 use super::Allocator;
 
@@ -47,8 +47,7 @@ impl Discards {
     }
 
     fn next_pieces(&mut self, disks: usize) -> Option<Vec<Extent>> {
-        let whole = |disk| Extent { start: DiskAddr::new(disk, 0), len: DiskAddr::MAX_DISK_SIZE };
-        let first = |disk| Some(self.to_do.within(whole(disk)).next()?.split_front(PIECE_BYTES));
+        let first = |disk| Some(self.to_do.within(Extent::whole_disk(disk)).next()?.split_front(PIECE_BYTES));
         let pieces = Vec::from_iter((0..disks).filter_map(first));
         pieces.iter().for_each(|piece| self.to_do.remove(*piece));
         Some(pieces).filter(|pieces| !pieces.is_empty())

@@ -6,6 +6,7 @@
 mod adding;
 mod areas;
 mod budget;
+mod census;
 mod discards;
 mod fragments;
 mod free_tree;
@@ -36,6 +37,7 @@ use shoal_format::{Extent, ExtentSet, Settings, SnapshotId};
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
 pub use self::budget::{Budget, least_to_purge};
 use self::budget::{MIN_RESERVE, reserve_of};
+pub use self::census::free_by_disk;
 use self::discards::Discards;
 pub use self::discards::discard_rested;
 use self::fragments::Fragments;

@@ -1,0 +1,71 @@
+//! `shoal disks`: each disk's use, latency and errors.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use futures::executor::block_on;
+use shoal_env::Threads;
+use shoal_format::disks::DiskReport;
+
+use crate::change::PATIENCE;
+use crate::reach::Running;
+use crate::{print, print_json};
+
+#[derive(Args)]
+#[command(
+    after_help = "READ and FLUSH are what one of each has just taken the leader. ERRORS counts the reads that \
+                        have failed since the disk's store started, and DAMAGED the blocks that are known not to match \
+                        their checksums."
+)]
+pub struct Disks {
+    /// Print an object for each disk
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Running,
+}
+
+impl Disks {
+    pub fn run(self) -> Result<()> {
+        let config = self.cluster.config()?;
+        let (env, devices) = config.connect(Threads::NODE)?;
+        // If there is no leader, this says why.
+        block_on(shoal_cluster::status(&env, &devices, &config.settings))?;
+        let disks = block_on(shoal_node::disks(&env, &devices, PATIENCE))?;
+        if self.json { disks.iter().try_for_each(print_json) } else { print(&table(&disks)) }
+    }
+}
+
+fn table(disks: &[DiskReport]) -> String {
+    let width = disks.iter().map(|disk| disk.address.chars().count()).fold("ADDRESS".len(), usize::max);
+    let heading = ["DISK", "ADDRESS", "SIZE", "USED", "USE%", "READ", "FLUSH", "ERRORS", "DAMAGED", "STATE"];
+    let line = |[index, address, size, used, share, read, flush, errors, damaged, state]: [String; 10]| {
+        format!(
+            "{index:>4}  {address:width$}  {size:>10}  {used:>10}  {share:>4}  {read:>9}  {flush:>9}  {errors:>6}  {damaged:>7}  {state}\n"
+        )
+    };
+    std::iter::once(heading.map(String::from)).chain(disks.iter().map(cells)).map(line).collect()
+}
+
+fn cells(disk: &DiskReport) -> [String; 10] {
+    let time = |seconds: f64| format!("{:.1} ms", seconds * 1e3);
+    let cells = [
+        Some(disk.index.to_string()),
+        Some(disk.address.escape_debug().to_string()),
+        Some(ByteSize(disk.size_bytes).to_string()),
+        disk.used_bytes.map(|used| ByteSize(used).to_string()),
+        disk.used_bytes.map(|used| format!("{:.0}%", 100.0 * used as f64 / disk.size_bytes as f64)),
+        disk.read_s.map(time),
+        disk.flush_s.map(time),
+        disk.traffic.map(|traffic| traffic.read_errors.to_string()),
+        Some(disk.damaged_blocks.to_string()),
+        Some(state(disk)),
+    ];
+    cells.map(|cell| cell.unwrap_or_else(|| "-".into()))
+}
+
+fn state(disk: &DiskReport) -> String {
+    let health = if disk.read_s.and(disk.flush_s).is_some() { "up" } else { "not answering" };
+    let role = if disk.index == 0 { "; has the journal" } else { "" };
+    format!("{health}{role}")
+}
