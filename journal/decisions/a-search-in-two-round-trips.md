@@ -68,7 +68,7 @@ It would save nothing for new files. For old ones it saves one round of three: t
 | It believes a store that has restarted | `a_first_store_that_has_restarted…` |
 | It applies a batch that isn't durable | `a_standby_that_begins_to_follow_during_a_commit…` |
 | It confirms the term on the leader's word | `a_standby_that_follows_a_deposed_leader…` |
-| It confirms the term though the store has a later one | **None.** A standby that reaches the store drops its copy within a moment of the new term, and we failed to put a search into that moment |
+| It confirms the term though the store has a later one | At first none, since a standby drops its copy within a moment of the new term. `a_standby_that_the_first_store_tells_of_a_later_term…` stretches that moment, by cutting it off from the second store |
 | It drops what nodes hand it | `no_sync_waits_for_a_standby_and_no_search…` |
 
 ## What it costs, and what is left

@@ -38,7 +38,7 @@ Changes in limbo are taken out of the model's tree, and a second tree keeps them
 | The journal doesn't note the forfeit | 5 |
 | Lock servers' answers are ignored | 6 |
 | A commit whose reply was lost counts as uncommitted | 1 |
-| The journal takes its commits, though its connection is cut | **None.** That takes a commit which stays a whole lease inside the leader |
+| The journal takes its commits, though its connection is cut | None of those. `a_commit_that_has_stayed_inside_the_leader…` was added: the commit waits for a store that has restarted, and then its task alone is starved |
 
 ## What it costs, and what is left
 
