@@ -26,7 +26,8 @@ def linters() -> list[Job]:
         "clippy": ["cargo", "clippy", "--locked", "--workspace", "--all-targets", "--", "-D", "warnings"],
         "doctests": ["cargo", "test", "--locked", "--workspace", "--doc"],
         "ruff": [f"{tools}/ruff", "check", "--no-cache"],
-        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "tests/gate"],
+        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "tests/gate", "packaging/settings.py"],
+        "settings": ["sh", "-c", "python3 packaging/settings.py markdown | diff docs/settings.md -"],
         "promises": ["tests/promises/selftest"],
     }
     return [
