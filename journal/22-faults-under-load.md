@@ -327,7 +327,7 @@ No run here lost a lease with much mapped or dirty, so none came near the warden
 ## A trial that a second check refused
 
 The trial of appends and `sendfile` on six nodes first had 93 short calls, and was then run again with another bound. A second independent check would not accept that. The first bound did ask for more than
-[posix.md](../docs/posix.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
+[posix.md](../docs/coherence.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
 exactly where they ended. And the workload changed: an `fstat` was added, and three nodes stored through a mapping instead of six. That run had 3,361 short calls, all on mounts that had been stopped.
 
 So the first workload and seed ran again on 74786a1. Each follower also noted its kernel's size at every turn, which sends no request, and that was held against the true end of every append that had returned, synced or not, and is in the final file.
@@ -341,4 +341,4 @@ An independent check accepted the workload and the bound. It refused our first r
 | `sendfile`s short of a returned append; short only of what `fstat` had shown | 4; 28 | 0; 13 |
 | Reads of the mapping; **those that missed another node's `msync`** | 7,326; **45** | 7,166; **67** |
 
-Sizes were behind only where [posix.md](../docs/posix.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**
+Sizes were behind only where [posix.md](../docs/coherence.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**

@@ -23,7 +23,8 @@ No setting can make an answer wrong, and processes may differ in any of them. Ea
 
 def as_typed(default: str) -> str:
     """A Rust expression, as a user would give that value."""
-    if numbers := re.findall(r"\d[\d_]*", default):
+    numbers = re.findall(r"\d[\d_]*", default)
+    if numbers or default in UNITS:
         return str(math.prod(map(int, numbers))) + "".join(unit for word, unit in UNITS.items() if word in default)
     variant = default.rpartition("::")[2]
     return '""' if variant == "default()" else re.sub(r"\B(?=[A-Z])", "_", variant).lower()

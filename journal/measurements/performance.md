@@ -18,7 +18,7 @@ The next four sections are the latest here. The rest was measured before the mai
 
 Default settings, and the build of "Have the node read the index itself in the Python test of searches that are cut short", or one from the hour before it. Each figure is one run. Misses are bold.
 *Separate machines* are virtual ones, whose hosts withheld up to a third of their time now and then: servers and clients of 8 cores, a round trip of 2 ms, and no link-time optimisation.
-[running.md](../../docs/running.md#the-main-job-on-several-machines) has their commands, and [the journal](../86-the-bottlenecks-after-shards.md) each bottleneck in turn.
+[running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has their commands, and [the journal](../86-the-bottlenecks-after-shards.md) each bottleneck in turn.
 
 | Work | Before | Target | Measured |
 |---|---|---|---|
@@ -193,7 +193,7 @@ Journal entries [30](../30-the-first-bottlenecks.md) to [39](../39-a-lone-caller
 ## On separate machines
 
 Virtual machines: 12 stores of two cores, five servers of eight, and 10 to 24 machines for the nodes. They differ in speed by up to a factor of two, and a bare round trip takes 2 to 3 ms.
-Each figure is one run, on default settings, of "Ping only a silent lock server…" or a build from the half hour before it. No answer was wrong. [running.md](../../docs/running.md#the-main-job-on-several-machines) has the commands.
+Each figure is one run, on default settings, of "Ping only a silent lock server…" or a build from the half hour before it. No answer was wrong. [running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has the commands.
 
 | Work | Target | Measured | In the way |
 |---|---|---|---|
