@@ -188,7 +188,7 @@ settings! {
     /// Off by default. It leaves the disk and the cores to others; that gain wasn't measured. It is off because writers
     /// are slowed, and by too much: with compaction held to 200,000 files a second they made about 150,000. Turn it on
     /// if compaction starves others, or to rehearse a backlog, and set `backlog_entries` to three seconds' worth.
-    /// See journal/40-compaction-that-keeps-up.md, and docs/compaction.md for the runs.
+    /// See journal/40-compaction-that-keeps-up.md, and journal/measurements/compaction.md for the runs.
     compact_entries_per_s: u64 = 0,
     /// A list of inodes is cut after this many, so that an AND can skip the rest undecoded.
     list_entries: u64 = 1024,

@@ -1,7 +1,7 @@
 //! Benchmarks that make one thing very large, to show that nothing else grows with it.
 //!
 //! Each brings up a cluster with one mount, on which it measures. The bulk of the work is done by
-//! nodes in this process, which are many times faster. `docs/size.md` has the results.
+//! nodes in this process, which are many times faster. `journal/measurements/size.md` has the results.
 
 pub mod directory;
 pub mod fragments;
