@@ -98,6 +98,11 @@ The four lock servers took 49,000 to 71,000 segments a second and about 60 MB/s 
 
 After all these runs the volume had 4.01 billion files and 13.4 billion tags. It checked clean, offline, in 24 minutes on eight cores.
 
+## 5. The day again
+
+**The question, written before any machine was started:** do old directories on the standby, grants from one disk and the calmer election bring the day within its limits?
+They aim at the slowest of 36 stores, and at a volume that is three times our disk, so one machine can't say. The cluster is that of the first day.
+
 ## What to try next
 
 - A slow store has the only copy of its pages, so searches need fewer rounds. Keeping old directories on the standby would save one.
