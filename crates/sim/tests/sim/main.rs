@@ -28,6 +28,7 @@ mod keys;
 mod leases;
 mod listings;
 mod locks;
+mod old_files;
 mod outages;
 mod own_changes;
 mod owners;
