@@ -27,6 +27,7 @@ use shoal_format::limits::SECTOR;
 use shoal_node::Side;
 
 use crate::pages::hidden::FIRST_TWIN;
+use crate::pages::pinned::{Rescuer, Sweeping};
 use crate::revoker::{NO_PAGES, invalidate};
 
 const PARTS: u64 = 8;
@@ -58,6 +59,8 @@ impl Inode {
 pub struct Connections {
     pub visible: Arc<File>,
     pub hidden: Option<Arc<File>>,
+    /// `None` if the node was dead before this warden began.
+    pub rescuer: Option<Arc<Rescuer>>,
 }
 
 impl Connections {
@@ -95,6 +98,8 @@ pub struct Sweep {
     sleepers: Vec<JoinHandle<()>>,
     steps: usize,
     patience: Patience,
+    /// Each thread shares it.
+    sweeping: Arc<Option<Sweeping>>,
 }
 
 /// With the first drops.
@@ -140,7 +145,10 @@ impl Sweep {
         let (connections, stuck, sleepers) = (connections.clone(), Vec::new(), Vec::new());
         let now = RealHost::now();
         let patience = Patience { until: now + (deadline.max(now) - now) / 2, sleeps: 0, quiet_looks: 0 };
-        let mut sweep = Self { connections, deadline, left, stuck, sleepers, steps: 0, patience };
+        let sweeping = Arc::new(
+            connections.rescuer.as_ref().map(|it| it.before_sweep(now + (deadline.max(now) - now) / 4)),
+        );
+        let mut sweep = Self { connections, deadline, left, stuck, sleepers, steps: 0, patience, sweeping };
         while !sweep.left.is_empty() && sweep.drop_until_stuck() {}
         sweep.sleepers.clear();
         sweep
@@ -171,7 +179,9 @@ impl Sweep {
     fn drop_until_stuck(&mut self) -> bool {
         let shift = Arc::new(Mutex::new(Shift { left: std::mem::take(&mut self.left), ..Shift::default() }));
         let (theirs, connections) = (shift.clone(), self.connections.clone());
+        let sweeping = self.sweeping.clone();
         let thread = std::thread::Builder::new().spawn(move || {
+            let _sweeping = sweeping;
             RealHost::put_first(1);
             let next = || {
                 let mut shift = theirs.lock();

@@ -25,7 +25,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::pin::pin;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -49,6 +49,7 @@ use crate::hurry::{hurry, make_all_run};
 use crate::last_requests::{self, LastRequests};
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
+use crate::pages::pinned::{Notices, Rescuer};
 use crate::port::Port;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
@@ -68,6 +69,8 @@ const PORT: [RawFd; 2] = [7, 8];
 const HIDDEN: [RawFd; 2] = [9, 10];
 /// The two ends of the sentinel's pipe. The warden only holds the second.
 const LIFELINE: [RawFd; 2] = [11, 12];
+/// Brings what the warden needs for rescuing pages that are being tested.
+const RESCUES: RawFd = 13;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
@@ -152,7 +155,7 @@ enum Order {
 
 /// The node's end. The signal is raised once the warden has died.
 #[derive(Default)]
-pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
+pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal, OnceLock<Arc<Notices>>);
 
 struct Post {
     process: Child,
@@ -232,13 +235,16 @@ impl Warden {
         revoker: &Revoker,
     ) -> io::Result<()> {
         let open_files = revoker.open_files.clone();
-        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, LIFELINE[1] + 1);
+        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, RESCUES + 1);
         let nothing = File::options().write(true).open("/dev/null")?;
         let hidden = revoker.twins.hidden().map_or([&nothing; 2], |it| [&it.connection, &it.abort]);
         let (watched_end, held_end) = io::pipe()?;
         let own = pidfd_open(getpid(), PidfdFlags::empty())?;
         let port = Port::new()?;
+        let (notices, rescues) = Notices::new()?;
+        assert!(self.2.set(notices).is_ok(), "a mount starts one warden");
         let handed = [
+            (above(rescues.as_fd())?, RESCUES),
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
@@ -322,6 +328,11 @@ impl Warden {
             std::thread::sleep(Duration::from_millis(2));
         }
         Ok(())
+    }
+
+    /// `None` if there is no warden.
+    pub fn notices(&self) -> Option<&Arc<Notices>> {
+        self.2.get()
     }
 
     fn has_died(&self) -> bool {
@@ -456,7 +467,7 @@ impl Handed {
         std::mem::forget(hidden.clone());
         let is_there = rustix::fs::fcntl_getfl(&hidden)?.contains(rustix::fs::OFlags::RDWR);
         Ok(Self {
-            connections: Connections { visible, hidden: is_there.then_some(hidden) },
+            connections: Connections { visible, hidden: is_there.then_some(hidden), rescuer: None },
             hidden_abort: take(HIDDEN[1])?,
             open_files: Arc::new(take(OPEN_FILES)?.into()),
             outbox: take(OUTBOX)?,
@@ -518,7 +529,9 @@ pub fn run_last() -> io::Result<()> {
 
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.
 pub fn run(keys: Option<&Path>) -> io::Result<()> {
-    let Handed { connections, hidden_abort, open_files, outbox, last_requests, port } = Handed::take()?;
+    let Handed { mut connections, hidden_abort, open_files, outbox, last_requests, port } = Handed::take()?;
+    // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
+    connections.rescuer = Some(Rescuer::new(unsafe { OwnedFd::from_raw_fd(RESCUES) })?);
     let connection = connections.visible.clone();
     // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
     let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, HIDDEN[1]);

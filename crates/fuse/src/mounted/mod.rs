@@ -109,7 +109,7 @@ impl Mounted {
         let locks = Locks::attach(&node, revoker.entrance.clone(), revoker.twins.clone());
         Self {
             twins: revoker.twins.clone(),
-            pins: Pins::new(node.clone(), Merger(revoker.mounted.clone())),
+            pins: Pins::new(node.clone(), warden.clone(), Merger(revoker.mounted.clone())),
             node,
             kept_sizes: revoker.kept_sizes.clone(),
             kept_modes: KeptModes::default(),

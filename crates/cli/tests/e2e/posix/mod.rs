@@ -209,6 +209,7 @@ scenarios! {
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
+        a_sweep_during_a_test_for_pins_loses_no_read_and_fails_no_sync: "--nodes 2 --servers 1 --set lease=2s --set lock_idle_time=1h",
         only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
         a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
         late_bytes_undo_no_call_of_another_nodes_that_puts_the_old_ones_back: "--nodes 2 --servers 1 --set lease=5s",

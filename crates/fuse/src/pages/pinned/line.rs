@@ -14,12 +14,12 @@ use shoal_format::codec;
 /// In one message.
 pub const MOST_FILES: usize = 32;
 
-pub fn send(line: &mut UnixStream, message: &impl serde::Serialize) -> io::Result<()> {
+pub fn send(line: &mut impl Write, message: &impl serde::Serialize) -> io::Result<()> {
     let bytes = codec::encode(message);
     line.write_all(&[&bytes.len().to_ne_bytes(), &bytes[..]].concat())
 }
 
-pub fn receive<T: serde::de::DeserializeOwned>(line: &mut UnixStream) -> io::Result<T> {
+pub fn receive<T: serde::de::DeserializeOwned>(line: &mut impl Read) -> io::Result<T> {
     let mut len = [0; size_of::<usize>()];
     line.read_exact(&mut len)?;
     let mut bytes = vec![0; usize::from_ne_bytes(len)];

@@ -6,19 +6,19 @@
 //! - A page can be pinned for writing only while it is dirty. So from its write-back it is a *suspect*, until the kernel
 //!   agrees to migrate it (`tester`).
 //! - We hold a reference to every suspect (`references`), taken before its write-back is answered. So it doesn't matter who
-//!   invalidates it: the warden needs no care of its own. Only a test lets go of them, and none begins beside an invalidation
-//!   of our own, or near a time without a lease (`lapses`).
+//!   invalidates it. Only a test lets go of them, and none begins beside an invalidation. Our own wait for a test
+//!   that is under way, and the warden takes the references for us (`rescue`).
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 //!   Those of a read from this mount are merged before anybody can look (`own_reads`), and all before another node overwrites them (`overwrites`).
 //! - No watch ends unless its pages are seen to be freed (`frees`), or else the next sync fails.
 
 mod frees;
-mod lapses;
 mod line;
 mod overwrites;
 mod own_reads;
 mod references;
+mod rescue;
 mod stores;
 mod stowed;
 mod suspects;
@@ -44,10 +44,10 @@ use tracing::warn;
 
 use self::frees::Frees;
 pub use self::frees::check_counter;
-use self::lapses::Lapses;
 use self::own_reads::OwnReads;
 pub use self::own_reads::{Obstacle, OwnRead};
 use self::references::{References, page_size, pages_of};
+pub use self::rescue::{Notices, Rescuer, Sweeping};
 pub use self::stowed::Stowed;
 use self::suspects::Suspects;
 pub use self::tester::run as run_tester;
@@ -56,6 +56,7 @@ pub use self::testing::Dropping;
 use self::testing::{MOST_TESTERS, Testing};
 pub use self::watch::Late;
 use self::watch::Watch;
+use crate::warden::Warden;
 
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
@@ -93,17 +94,17 @@ pub struct Pins {
     /// For the tests that nobody is waiting for.
     spare_testers: Semaphore,
     frees: Frees,
-    lapses: Lapses,
+    warden: Arc<Warden>,
     own_reads: OwnReads,
     /// Several merges can find the same bytes, whose loss must fail only one sync.
     discarding: Mutex<()>,
 }
 
 impl Pins {
-    pub fn new(node: Node, host: impl Host) -> Arc<Self> {
+    pub fn new(node: Node, warden: Arc<Warden>, host: impl Host) -> Arc<Self> {
         let (threads, spare_testers) = (Semaphore::new(MOST_THREADS), Semaphore::new(MOST_TESTERS));
-        let (files, news, testing, frees, lapses, own_reads, discarding) = Default::default();
-        let pins = Arc::new(Self {
+        let (files, news, testing, frees, own_reads, discarding) = Default::default();
+        Arc::new(Self {
             node,
             threads,
             spare_testers,
@@ -112,17 +113,19 @@ impl Pins {
             news,
             testing,
             frees,
-            lapses,
+            warden,
             own_reads,
             discarding,
-        });
-        let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
-        pins.node.env().detach(Lane::Prompt, async move {
-            while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
-                env.sleep(nap).await;
-            }
-        });
-        pins
+        })
+    }
+
+    /// Whether the warden may have dropped a page since so many of its sweeps had ended.
+    fn is_swept_since(&self, ended: u64) -> bool {
+        self.warden.notices().is_some_and(|it| it.sweeps_begun() != ended)
+    }
+
+    fn sweeps_ended(&self) -> u64 {
+        self.warden.notices().map_or(0, |it| it.sweeps_ended())
     }
 
     fn now(&self) -> Instant {
@@ -154,7 +157,7 @@ impl Pins {
         let mut files = self.files.lock();
         let suspects = files.entry(ino).or_insert_with(|| {
             self.node.env().detach(Lane::Prompt, self.clone().tend(ino));
-            Suspects::new(self.now())
+            Suspects::new(self.now(), self.sweeps_ended())
         });
         suspects.twin = Some(twin.clone());
         change(suspects)

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -23,6 +24,8 @@ const MOST_THREADS: usize = 4096;
 
 #[derive(Default)]
 pub struct OwnReads {
+    /// So many of the warden's sweeps had ended before we last looked for the pages that it drops.
+    sweeps: AtomicU64,
     /// How many began at each time.
     under_way: Mutex<BTreeMap<Instant, usize>>,
     /// When each thread had its last answer.
@@ -77,9 +80,11 @@ impl OwnRead {
         if pins.files.lock().is_empty() {
             return Ok(answering);
         }
-        if pins.lapses.may_have_swept(&pins.node) {
+        if pins.is_swept_since(pins.own_reads.sweeps.load(Ordering::SeqCst)) {
+            let ended = pins.sweeps_ended();
             let inos = Vec::from_iter(pins.files.lock().keys().copied());
             inos.into_iter().for_each(|ino| pins.find_orphans(ino, 0..0));
+            pins.own_reads.sweeps.fetch_max(ended, Ordering::SeqCst);
         }
         let mut dropping = Vec::new();
         for (ino, suspects) in pins.files.lock().iter().filter(|(ino, _)| !is_held(**ino)) {

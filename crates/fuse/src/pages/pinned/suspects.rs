@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use shoal_env::Instant;
 
 use super::references::{Page, References, absent, page_size, pages_of, runs};
+use super::rescue::Notice;
 use super::stowed::Stowed;
 use super::tester::Verdict;
 use super::watch::{Base, Watch};
@@ -49,6 +50,10 @@ pub struct Suspects {
     references: References,
     /// The pages of the present test that the kernel has asked for anew, with their bases.
     reread: BTreeMap<Page, Base>,
+    /// Of the present test, until that has ended or been rescued.
+    notice: Option<Notice>,
+    /// So many of the warden's sweeps had ended when all suspects were last known to be in the cache.
+    pub sweeps: u64,
     /// For each thread whose last read from the twin was of a watched page, that page.
     pub last_reread: BTreeMap<u32, Page>,
     pub tested: Instant,
@@ -65,7 +70,7 @@ pub struct Suspects {
 }
 
 impl Suspects {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, sweeps: u64) -> Self {
         let (twin, pages, references, reread, last_reread, turn, drops, has_survivors, watches) =
             Default::default();
         Self {
@@ -73,6 +78,8 @@ impl Suspects {
             pages,
             references,
             reread,
+            notice: None,
+            sweeps,
             last_reread,
             tested: now,
             settled: now,
@@ -116,6 +123,7 @@ impl Suspects {
     /// A write makes a page with no read, so it may have gone into a new one while we hold an orphan. What that shows
     /// there must not pass for late bytes. And a new page that is whole is used from now on, so we take it instead.
     pub fn note_overwritten(&mut self, offset: u64, data: &[u8]) -> io::Result<Vec<Page>> {
+        self.notice_rescue()?;
         let (end, mut whole) = (offset + data.len() as u64, Vec::new());
         let pages = pages_of(offset..end);
         let within = |page: Page| offset.max(page * page_size())..end.min((page + 1) * page_size());
@@ -185,8 +193,29 @@ impl Suspects {
         runs(self.in_state(Hold::Held).filter(|_| is_swept || self.has_survivors))
     }
 
+    pub fn held(&self) -> RangeSet<Page> {
+        runs(self.in_state(Hold::Held))
+    }
+
+    /// The suspects to which we have no reference.
+    pub fn in_test(&mut self) -> io::Result<RangeSet<Page>> {
+        self.notice_rescue().map(|()| runs(self.in_state(Hold::InTest)))
+    }
+
+    /// Comes before we act on anything that a drop of the warden's can have caused.
+    fn notice_rescue(&mut self) -> io::Result<()> {
+        if self.notice.as_ref().is_some_and(Notice::is_answered) { self.end_notice() } else { Ok(()) }
+    }
+
+    /// Pages that were rescued are held again, as if there had been no test.
+    pub fn end_notice(&mut self) -> io::Result<()> {
+        let Some(notice) = self.notice.take() else { return Ok(()) };
+        self.hold(&[], Hold::InTest, notice.end()?).map(drop)
+    }
+
     /// Lets go of every reference.
-    pub fn begin_test(&mut self) -> RangeSet<Page> {
+    pub fn begin_test(&mut self, notice: Option<Notice>) -> RangeSet<Page> {
+        self.notice = notice;
         self.references = References::default();
         self.has_survivors = false;
         self.pages.values_mut().filter(|it| it.hold == Hold::Held).for_each(|it| it.hold = Hold::InTest);
@@ -207,8 +236,8 @@ impl Suspects {
             .collect()
     }
 
-    /// Says whether a page that wasn't cleared has left the cache while we had no reference.
-    pub fn end_test(&mut self, wanted: &[Page], mut verdict: Verdict, now: Instant) -> io::Result<bool> {
+    /// A page that has left the cache with no reference was reclaimed, and so wasn't pinned.
+    pub fn end_test(&mut self, wanted: &[Page], mut verdict: Verdict, now: Instant) -> io::Result<()> {
         let (mut cached, mut orphans, mut bases) =
             (References::default(), References::default(), BTreeMap::new());
         std::mem::take(&mut verdict.references).deal(&mut [&mut cached, &mut orphans], |page| {
@@ -219,13 +248,13 @@ impl Suspects {
         if !bases.is_empty() {
             self.watches.push_back((Arc::new(Watch::new(orphans, bases, now, false)), None));
         }
-        let lacking = self.hold(wanted, Hold::InTest, cached)?;
-        let is_uncleared = |page: &Page| verdict.refused.contains(page) || verdict.absent.contains(page);
-        Ok(!lacking.is_empty() || std::mem::take(&mut self.reread).keys().any(is_uncleared))
+        self.reread.clear();
+        self.hold(wanted, Hold::InTest, cached).map(drop)
     }
 
     /// Watches the suspects that have left the cache, of which the kernel is asking for these. Says how many there were.
     pub fn find_orphans(&mut self, asked: Range<Page>, now: Instant) -> io::Result<usize> {
+        self.notice_rescue()?;
         let Some(twin) = &self.twin else { return Ok(0) };
         let mut gone = BTreeSet::new();
         for run in runs(self.in_state(Hold::Held)) {
@@ -326,12 +355,15 @@ impl Suspects {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use super::super::references::tests::{numbered, put};
+    use super::super::rescue::{Notices, Rescuer};
     use super::*;
 
     /// All three pages have been written back.
     fn written() -> (Suspects, Arc<std::fs::File>) {
-        let (mut suspects, file) = (Suspects::new(Instant::default()), Arc::new(numbered(3)));
+        let (mut suspects, file) = (Suspects::new(Instant::default(), 0), Arc::new(numbered(3)));
         suspects.twin = Some(Stowed::new(file.try_clone().unwrap()).into());
         let data = Vec::from_iter((0..3 * page_size()).map(|at| (at / page_size()) as u8));
         let wanted = suspects.note_write_back(0, &data);
@@ -365,30 +397,35 @@ mod tests {
     }
 
     #[test]
-    fn a_page_that_goes_during_its_test_is_reported_unless_it_was_cleared() {
-        for (refused, is_reported) in [(1, false), (2, true)] {
-            let (mut suspects, file) = written();
-            let tested = suspects.begin_test();
-            file.set_len(2 * page_size()).unwrap();
-            let references = References::take(&file, [refused]).unwrap();
-            let verdict = Verdict { refused: runs([refused]), references, ..Verdict::default() };
-            let wanted = suspects.note_verdict(&tested, &verdict);
-            assert_eq!(suspects.end_test(&wanted, verdict, Instant::default()).unwrap(), is_reported);
-            assert_eq!(suspects.count(), usize::from(!is_reported));
+    fn a_page_that_is_swept_during_its_test_is_watched_or_else_reported() {
+        for can_rescue in [true, false] {
+            let ((mut suspects, file), now) = (written(), Instant::default());
+            let (notices, line) = Notices::new().unwrap();
+            // No descriptor of this kind can be asked for its pages.
+            let useless = rustix::fs::open("/", rustix::fs::OFlags::PATH, rustix::fs::Mode::empty()).unwrap();
+            let twin = if can_rescue { file.as_fd() } else { useless.as_fd() };
+            suspects.begin_test(Some(notices.post(twin, &suspects.held()).unwrap()));
+            let _sweeping =
+                Rescuer::new(line).unwrap().before_sweep(shoal_env::RealHost::now() + AFTER_UNMAPPING);
+            put(&file, 2, 5, b"landed");
+            file.set_len(0).unwrap();
+            assert_eq!(suspects.find_orphans(0..0, now).ok(), can_rescue.then_some(3));
+            assert_eq!(late(&suspects), Vec::from_iter(can_rescue.then_some(2)));
+            assert_eq!((notices.sweeps_begun(), notices.sweeps_ended()), (1, 0));
         }
     }
 
     #[test]
     fn a_page_that_goes_after_the_tester_has_taken_it_is_watched() {
         let ((mut suspects, file), now) = (written(), Instant::default());
-        let tested = suspects.begin_test();
+        let tested = suspects.begin_test(None);
         let references = References::take(&file, [2]).unwrap();
         let verdict = Verdict { refused: runs([2]), references, ..Verdict::default() };
         put(&file, 2, 5, b"landed");
         file.set_len(2 * page_size()).unwrap();
         suspects.find_orphans(2..3, now).unwrap();
         let wanted = suspects.note_verdict(&tested, &verdict);
-        assert!(!suspects.end_test(&wanted, verdict, now).unwrap());
+        suspects.end_test(&wanted, verdict, now).unwrap();
         assert_eq!((suspects.count(), late(&suspects)), (0, vec![2]));
     }
 

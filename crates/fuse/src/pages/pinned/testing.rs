@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use tracing::warn;
 use super::references::References;
 use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
-use super::{Pins, Stowed};
+use super::{Notices, Pins, Stowed};
 use crate::pages::faults::{EVERYTHING, write_back};
+use crate::warden::Lease;
 
 pub const MOST_TESTERS: usize = 8;
 /// A test waits for pages that are locked or being written back. After this it counts as refused.
@@ -150,7 +152,8 @@ impl Pins {
 
     /// For a test that has failed, maybe at a page that `MADV_REMOVE` took and a new fault keeps locked. That fault can be
     /// waiting for a drop, and the drop for our turn. So such pages are left out, and the wait for the others has a bound.
-    fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>, tested: &RangeSet<u64>) -> References {
+    fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>) -> References {
+        let tested = self.try_with(ino, Suspects::in_test).unwrap_or_default();
         let unfilled = self.testing.with_tester(Some(TEST_PATIENCE), |it| it.unfilled(twin, tested.clone()));
         let unfilled = BTreeSet::from_iter(unfilled.unwrap_or_default().into_iter().flatten());
         let pages = Vec::from_iter(tested.iter().cloned().flatten().filter(|page| !unfilled.contains(page)));
@@ -158,7 +161,13 @@ impl Pins {
         self.node
             .env()
             .spawn_blocking(Box::new(move || drop(give.send(pins.take_references(ino, &twin, &pages)))));
-        taken.recv_timeout(TEST_PATIENCE).inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
+        // In steps, of which a pause of this process uses up only one.
+        let taken = (0..16).find_map(|_| taken.recv_timeout(TEST_PATIENCE / 16).ok());
+        self.try_with(ino, Suspects::end_notice);
+        if taken.is_none() && self.try_with(ino, Suspects::in_test).is_some_and(|left| !left.is_empty()) {
+            self.lose(ino, "its pages couldn't be taken back after a test");
+        }
+        taken.unwrap_or_default()
     }
 
     /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
@@ -172,35 +181,49 @@ impl Pins {
         };
         let mut tested = None;
         let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
+            let ended = self.sweeps_ended();
             self.find_orphans(ino, 0..0);
             // A new fault's empty page can be in an orphan's place before we have its read. `cachestat` counts that.
-            let is_swept = self.lapses.may_have_swept(&self.node);
-            if let Some(unsure) = self.with(ino, |it| it.unsure(is_swept)).filter(|it| !it.is_empty()) {
+            let unsure = self.with(ino, |it| it.unsure(self.is_swept_since(it.sweeps)));
+            if let Some(unsure) = unsure.filter(|it| !it.is_empty()) {
                 tester.unfilled(&twin, unsure)?.into_iter().for_each(|run| self.find_orphans(ino, run));
                 tester.wait_until_idle(Some(TEST_PATIENCE))?;
             }
-            if self.lapses.allow_test(&self.node) {
-                tested = self.with(ino, |it| it.begin_test());
+            if !Lease::is_closed(&self.node) {
+                tested = self.with(ino, |it| self.begin_test(it, &twin, ended)).transpose()?.flatten();
             }
             // A test of nothing keeps the tester in step.
-            self.testing.as_own(tester.process, || tester.test(&twin, &tested.clone().unwrap_or_default()))
+            let pages = tested.clone().unwrap_or_default();
+            let verdict = self.testing.as_own(tester.process, || tester.test(&twin, &pages))?;
+            self.try_with(ino, Suspects::end_notice);
+            Ok(verdict)
         });
         let verdict =
             verdict.inspect_err(|error| warn!(%error, "can't test whether mapped pages are pinned"));
         self.with(ino, |it| it.tested = self.now());
         let tested = tested?;
         let verdict = verdict.unwrap_or_else(|_| {
-            let references = self.take_filled(ino, &twin, &tested);
+            let references = self.take_filled(ino, &twin);
             Verdict { refused: tested.clone(), absent: tested.clone(), references }
         });
         let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
         let is_clear = verdict.refused.is_empty();
-        // Otherwise only reclaim takes a page away, and that takes none which is pinned.
-        if self.try_with(ino, |it| it.end_test(&wanted, verdict, self.now())) == Some(true)
-            && self.lapses.may_have_swept(&self.node)
-        {
-            self.lose(ino, "the lease ran out while its pages were being tested");
-        }
+        self.try_with(ino, |it| it.end_test(&wanted, verdict, self.now()));
         Some(is_clear)
+    }
+
+    /// Gives the pages that we have let go of, or `None` if there has been a sweep since so many had `ended`.
+    fn begin_test(
+        &self,
+        suspects: &mut Suspects,
+        twin: &Stowed,
+        ended: u64,
+    ) -> io::Result<Option<RangeSet<u64>>> {
+        let post = |notices: &Arc<Notices>| notices.post(twin.get()?.as_fd(), &suspects.held());
+        let notice = self.warden.notices().map(post).transpose()?;
+        Ok((!self.is_swept_since(ended)).then(|| {
+            suspects.sweeps = ended;
+            suspects.begin_test(notice)
+        }))
     }
 }
