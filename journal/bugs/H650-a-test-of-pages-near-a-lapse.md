@@ -4,11 +4,25 @@
 It had been cut off for 245 ms, from 650 ms before, and the lease was a second.
 
 **Cause, by reading.** A [test](../decisions/careful-drop.md) lets go of its pages. If one then vanishes, and the warden may have swept, a direct read may be lost, so the sync must fail.
-The warden starts at three quarters of the lease, and a test could begin a sixteenth before that: 62 ms here. The times fit, with TCP resending after 200 and 600 ms. We didn't reproduce it.
+The warden starts at three quarters of the lease, and a test could begin a sixteenth before that: 62 ms here. The times fit, with TCP resending after 200 and 600 ms.
 
-**Change.** No test begins within a quarter of a lease of the warden's start. A renewal in the last sixteenth counts as a lapse, since the warden may hear of it too late. Pages that can't be tested are watched instead.
+## The options
 
-**What is left.** This narrows the window, and no test forces it. A node that is paused during a test still fails the sync, and so does one that loses a page to reclaim during a test within ten seconds of a lapse.
+| Option | Outcome |
+|---|---|
+| Begin no test within a quarter of a lease of the warden's start | The first change. It only narrowed the window: a pause can be of any length, and reclaim within ten seconds of a lapse was taken for a sweep |
+| Count the sweeps, so that only a true one fails the sync | Needed, but not enough. Nobody can tell afterwards whether a dropped page was pinned |
+| The warden waits for the tester | A tester can be waiting for the paused node, or be paused too. So the wait needs a bound, and the error is back |
+| **The warden takes the references itself, before it sweeps** | Chosen. It was [rejected for all pages](../decisions/careful-drop.md) as too much work for a quarter of a lease, but this is for eight files' suspects at most |
+
+`fuse/src/pages/pinned/rescue.rs` has it. The node puts a notice in a socket, with the twin and the pages, and then looks for a sweep. The warden counts its sweep in shared memory, and then reads the notices.
+So a test either doesn't begin, or is rescued. Both processes can read that socket, so withdrawing a notice is atomic too. A sweep counts until its last sleeping drop has returned.
+The node takes rescued pages in before it acts on any read or write of the twin, and from there they are ordinary suspects. All guesses by the clock (`lapses.rs`) are gone.
+
+**The test** pauses the testers until one has a job, and then the node until the page has gone. One page is pinned by a read, and one only stored to. Both syncs must succeed, and the read must arrive.
+
+**What it costs.** About ten system calls for each test, and 16 descriptors for each mount. The sync still fails if the rescue does, which a unit test forces. That takes a warden with no descriptors left,
+a page that is reclaimed and faulted anew within the test, or a warden that stands still for 2 s in the middle of the rescue while its node runs.
 
 ## Two other failures of the same full runs
 
