@@ -18,7 +18,8 @@ use crate::status::words;
 #[command(
     after_help = "A damaged block may be a loose cable or the wrong disk, and its files come back by themselves \
                         once it reads right. Giving it up can't be undone: those files fail for good. All that it \
-                        gains is the space of the changes that are waiting for them, and an end to the alert."
+                        gains is the space of the changes that are waiting for them, and an end to the alert. \
+                        `shoal repair` saves more, and leaves a clean volume."
 )]
 pub struct GiveUp {
     /// Only list what would go
@@ -68,17 +69,17 @@ impl GiveUp {
         if self.dry_run {
             return Ok(());
         }
-        if !self.yes && !is_confirmed()? {
+        if !self.yes && !is_confirmed("Give them up?")? {
             bail!("nothing was given up; answer `yes`, or give --yes");
         }
         block_on(shoal_node::order(&env, &devices, Order::GiveUp(damage), PATIENCE))?;
-        print("Given up. `shoal check` names what is lost; restore it under new names.\n")
+        print("Given up. `shoal check` names what is lost, and `shoal repair` saves what is left.\n")
     }
 }
 
-fn is_confirmed() -> Result<bool> {
+pub fn is_confirmed(question: &str) -> Result<bool> {
     if std::io::stdin().is_terminal() {
-        print("Give them up? Type yes: ")?;
+        print(&format!("{question} Type yes: "))?;
     }
     let answer = std::io::stdin().lock().lines().next().transpose()?;
     Ok(answer.is_some_and(|answer| answer.trim() == "yes"))

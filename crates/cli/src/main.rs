@@ -25,6 +25,7 @@ mod paths;
 mod query;
 mod quota;
 mod reach;
+mod repair;
 mod run;
 mod scrub;
 mod search;
@@ -130,6 +131,8 @@ enum Command {
     Evict(change::Evict),
     /// List the files that damaged blocks hold up, and let them go for good
     GiveUp(give_up::GiveUp),
+    /// Rebuild the names that damage has taken, and put what is left of damaged files in lost+found
+    Repair(repair::RepairVolume),
     /// Serve one disk
     Store(store::Store),
     /// Run a server, which stands by until it can lead
@@ -189,6 +192,7 @@ impl Command {
             Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),
+            Command::Repair(repair) => repair.run(),
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),

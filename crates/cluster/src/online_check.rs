@@ -23,11 +23,15 @@ impl Config {
     }
 }
 
+/// How the mount that has this directory reaches its volume.
+pub fn config_of(mount: &Path) -> Result<crate::Config> {
+    toml::from_slice::<Written>(&shoal_fuse::access_of(mount)?)?.resolve(Path::new("/"))
+}
+
 /// `mount` is any directory of one. The caller must be able to read the keys that it was mounted with.
 pub fn check_mount(mount: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
     let (mut held, snapshot) = HeldSnapshot::take(mount)?;
-    let config = toml::from_slice::<Written>(&shoal_fuse::access_of(mount)?)?.resolve(Path::new("/"))?;
-    let (env, devices) = config.connect(Threads::whole_machine())?;
+    let (env, devices) = config_of(mount)?.connect(Threads::whole_machine())?;
     let report = block_on(async {
         let volume = shoal_check::open(&env, &devices, limits).await?;
         check_snapshot(&env, volume, &snapshot, limits, progress).await

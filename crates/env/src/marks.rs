@@ -107,6 +107,8 @@ pub enum Mark {
     DataDamageFound,
     DamageMended,
     DamageGivenUp,
+    /// A repair has ended.
+    Repaired,
     ShardSplit,
     ShardsJoined,
     /// A run's range crossed from one shard into the next, so they had to be merged in one job.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::INODE_GROUP;
 use crate::record::{Commit, Record, Refusal, Settlement, Turnover, require};
+use crate::repair::Correction;
 use crate::snapshot::Step;
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Ptr, Slot};
 
@@ -197,7 +198,11 @@ impl Accounts {
             }
             Record::SteppedAside { lately: false } => self.stepped_aside = 0,
             Record::LongestLease { length } => self.longest_lease = *length,
+            Record::Corrected(Correction::Freed(space)) => {
+                self.turn_over(&Turnover::from_pool(ExtentSet::default(), space.clone()))?
+            }
             Record::IndexFrozen { .. }
+            | Record::Corrected(Correction::Ledgers { .. })
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
             | Record::Upgraded(_)

@@ -32,11 +32,13 @@ pub const SNAPSHOTS: &str = "snapshots";
 pub const FORFEITS: &str = "forfeits";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
+/// The volume has had a [repair](crate::repair).
+pub const REPAIR: &str = "repair";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, REPAIR, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ pub mod postings;
 pub mod quota;
 pub mod record;
 pub mod release;
+pub mod repair;
 pub mod reservation;
 pub mod scrub;
 pub mod settings;

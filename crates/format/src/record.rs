@@ -12,6 +12,7 @@ use crate::accounts::SpaceUse;
 use crate::catalog::{Position, Segment};
 use crate::limits::MAX_KEY;
 use crate::release::Release;
+use crate::repair::Correction;
 use crate::scrub::Scrub;
 use crate::shard::Shard;
 use crate::snapshot::Step;
@@ -159,6 +160,7 @@ pub enum Record {
         token: u64,
         is_over: bool,
     },
+    Corrected(Correction),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.
@@ -169,7 +171,9 @@ impl Record {
     /// The space that this record lists, and that starts to rest with it, but for what snapshots release.
     pub fn freed(&self) -> Option<&ExtentSet> {
         match self {
-            Record::Reclaimed { space, .. } | Record::SpaceReturned { space, .. } => Some(space),
+            Record::Reclaimed { space, .. }
+            | Record::SpaceReturned { space, .. }
+            | Record::Corrected(Correction::Freed(space)) => Some(space),
             Record::Committed { commit, .. } => Some(&commit.freed),
             Record::Merged { space, .. }
             | Record::Compacted { space, .. }

@@ -73,6 +73,12 @@ pub struct Damage {
     pub is_given_up: bool,
 }
 
+impl Damage {
+    pub fn is_in_quarantine(&self) -> bool {
+        matches!(self.place, Place::Quarantine { .. })
+    }
+}
+
 /// What a damaged block is part of.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
@@ -81,6 +87,11 @@ pub enum Place {
     /// A middle level. Later ones are built without it, so only the record of the damage leads to it.
     Middle,
     Run(CommitNo),
+    /// None any longer: a [repair](crate::repair) has let go of it. Its keys are merged again, but what they hold may
+    /// be out of date, so only the repairing node reads them. Once it `is_merged`, no tree or kept run leads to the block.
+    Quarantine {
+        is_merged: bool,
+    },
 }
 
 /// The shards that a connection hasn't been told of yet, out of a whole main tree.
@@ -140,6 +151,12 @@ impl MainTree {
         self.shards.iter().all(|shard| shard.is_healthy())
     }
 
+    /// Whether it is healthy, but for keys in quarantine that have been merged.
+    pub fn is_whole(&self) -> bool {
+        let is_past = |damage: &Damage| damage.place == Place::Quarantine { is_merged: true };
+        self.shards.iter().all(|shard| shard.behind.is_empty() && shard.damage.iter().all(is_past))
+    }
+
     /// Whether its shards are sound, and cover every key.
     pub fn is_sound(&self) -> bool {
         are_sound(&self.shards) && span(&self.shards) == Some(range::all())
@@ -193,12 +210,23 @@ impl Shard {
 
     /// The keys that no merge may change.
     pub fn blocked(&self) -> impl Iterator<Item = &KeyRange> {
-        self.damage.iter().flat_map(|damage| &damage.keys)
+        self.damage.iter().filter(|damage| !damage.is_in_quarantine()).flat_map(|damage| &damage.keys)
+    }
+
+    pub fn in_quarantine(&self) -> impl Iterator<Item = &KeyRange> {
+        self.damage.iter().filter(|damage| damage.is_in_quarantine()).flat_map(|damage| &damage.keys)
+    }
+
+    /// With no key in quarantine.
+    #[must_use]
+    pub fn released(mut self) -> Self {
+        self.damage.retain(|damage| !damage.is_in_quarantine());
+        self
     }
 
     /// The keys that give an error, in no order.
     pub fn unreadable(&self) -> impl Iterator<Item = &KeyRange> {
-        self.blocked().chain(self.behind.iter().map(|(keys, _)| keys))
+        self.damage.iter().flat_map(|damage| &damage.keys).chain(self.behind.iter().map(|(keys, _)| keys))
     }
 
     /// The middle level's root, unless it can have none of `keys`.

@@ -12,6 +12,7 @@ use crate::catalog::Catalog;
 use crate::features::{self, Features};
 use crate::forfeit::Forfeiting;
 use crate::record::{Merge, Record, Refusal, require};
+use crate::repair::Correction;
 use crate::shard::{self, Shard};
 use crate::snapshot::Snapshots;
 use crate::superblock::Label;
@@ -131,7 +132,8 @@ impl State {
                 .ok_or(Refusal("the volume lacks the feature for totals".into()))?;
             return totals.take_step(step).map(|()| ExtentSet::default());
         }
-        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge));
+        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge))
+            || matches!(record, Record::Corrected(Correction::Ledgers { .. }));
         let mut snapshots = None;
         if let Record::Snapshots(step) = record {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");

@@ -178,6 +178,7 @@ pub enum DamagedPart {
     Middle,
     Run(CommitNo),
     Data { offset: u64 },
+    Quarantine,
 }
 
 impl From<Place> for DamagedPart {
@@ -186,6 +187,7 @@ impl From<Place> for DamagedPart {
             Place::Tree => Self::Tree,
             Place::Middle => Self::Middle,
             Place::Run(commit) => Self::Run(commit),
+            Place::Quarantine { .. } => Self::Quarantine,
         }
     }
 }

@@ -118,6 +118,11 @@ pub enum Order {
     Upgrade(release::Release),
     /// Start a pass of the scrub, unless one is under way.
     Scrub,
+    /// A stage of `shoal repair`, which this node runs.
+    Repair {
+        by: Incarnation,
+        stage: crate::repair::Stage,
+    },
 }
 
 /// Why an order isn't carried out.

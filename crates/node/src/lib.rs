@@ -28,6 +28,7 @@ mod operator;
 mod orphans;
 mod pacing;
 mod quotas;
+mod repair;
 mod rings;
 mod search;
 mod session;
@@ -58,6 +59,7 @@ pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::quotas::ListedQuota;
+pub use crate::repair::{Fate, Finding, Repair, RepairPlan};
 pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,

@@ -79,7 +79,7 @@ pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patienc
     give_order(env, &Volume::open(devices, Access::Observer, 0).await?, order, patience).await
 }
 
-async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
+pub async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
     let until = env.now() + patience;
     loop {
         let greeted = session::greet(env, volume, patience, || Purpose::Order(order.clone())).await;

@@ -376,6 +376,10 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
 }
 
 fn reap_step(txn: &mut Txn, ino: Ino, trimmer: Trimmer) -> Step<Progress> {
+    // It might free sectors by a span that is out of date. Another node sweeps its orphans.
+    if txn.state.is_repairing {
+        return Ok(Progress::Later);
+    }
     // A first look, under a weaker lock, leaves the file to those who still have it open.
     let seen = File::find(txn, ino, Intent::Read)?;
     if let Some(file) = seen.filter(|file| file.trimming || file.nlink == 0) {

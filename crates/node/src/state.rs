@@ -90,6 +90,8 @@ pub struct State {
     /// Locks, and so everything cached, can be trusted until then.
     pub lease_until: Instant,
     pub leaving: bool,
+    /// It runs a [repair](crate::repair), and so reads and writes keys that are in quarantine.
+    pub is_repairing: bool,
     /// Until every disk has answered we send no heartbeat, nor a hello, which would count as one.
     pub doubts_disks: bool,
     pub ending: Option<Ending>,
@@ -165,6 +167,7 @@ impl Core {
                 life: None,
                 lease_until: Instant::default(),
                 leaving: false,
+                is_repairing: false,
                 doubts_disks: false,
                 ending: None,
                 link: Link::default(),
@@ -275,8 +278,12 @@ impl State {
 
     pub fn adopt(&mut self, update: &TreeUpdate) {
         match self.main.updated(update) {
-            Ok(Some(main)) => {
-                let changed = update.0.shards.iter().flat_map(|shard| shard.unreadable());
+            Ok(Some(mut main)) => {
+                if self.is_repairing {
+                    crate::repair::lift_quarantine(&mut main);
+                }
+                let damaged = update.0.shards.iter().filter(|shard| !shard.is_healthy());
+                let changed = damaged.flat_map(|shard| main.shard_of(&shard.keys.start).unreadable());
                 changed.for_each(|keys| self.abandon(keys));
                 while self.own_runs.pop_front_if(|(number, _)| *number <= main.floor).is_some() {}
                 self.main = main;

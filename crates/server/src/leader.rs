@@ -280,6 +280,7 @@ impl Leader {
             members: members.clone(),
             backlog: backlog.clone(),
             rounds: Default::default(),
+            counting: Default::default(),
             next_handover: Default::default(),
         });
         let writer = journal::Writer {
@@ -313,6 +314,7 @@ impl Leader {
             accountant,
             spreader,
             turn_to_declare: Default::default(),
+            turn_to_repair: Default::default(),
         });
         Ok(Self { parts, writer, superblock, rewrite_checkpoint, beating })
     }

@@ -37,6 +37,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod repair;
 mod scrub;
 mod search;
 mod sessions;

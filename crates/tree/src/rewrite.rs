@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rangemap::RangeSet;
 use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
 use shoal_format::page::{Page, Reader};
 use shoal_format::{ExtentSet, KeyRange, Ledger, Malformed, Ptr};
@@ -42,7 +43,13 @@ pub async fn update(
     let root = match root {
         Some(ptr) => {
             let page = pages::read(&volume, ptr, None, Caching::Skip).await?;
-            Some(Root { ptr, page, bounds: Bounds::default(), lost: Vec::new() })
+            Some(Root {
+                ptr,
+                page,
+                bounds: Bounds::default(),
+                lost: Vec::new(),
+                in_quarantine: RangeSet::new(),
+            })
         }
         None => None,
     };
@@ -76,6 +83,11 @@ impl Bounds {
         self.ends_above(&other.low) && other.ends_above(&self.low)
     }
 
+    pub fn meets(&self, keys: &RangeSet<Vec<u8>>) -> bool {
+        let end = self.high.as_ref().or(keys.last().map(|last| &last.end));
+        end.is_some_and(|end| self.low < *end && keys.overlaps(&(self.low.clone()..end.clone())))
+    }
+
     pub fn ends_above(&self, key: &[u8]) -> bool {
         self.high.as_deref().is_none_or(|high| key < high)
     }
@@ -107,6 +119,8 @@ pub struct Root {
     pub bounds: Bounds,
     /// Pages that were given up. Those below them may have been reused, so one that has to be opened is dropped.
     pub lost: Vec<Ptr>,
+    /// Among these keys lost pages are sought out, and no change waits.
+    pub in_quarantine: RangeSet<Vec<u8>>,
 }
 
 /// `changes` are all within `stretch`. Without a `policy`, none waits.
@@ -118,11 +132,19 @@ pub async fn rewrite(
     policy: Option<&Policy>,
 ) -> Result<Outcome> {
     let volume = &builder.volume().clone();
-    let mut walk =
-        Walk { volume, builder, stretch, changes, policy, lost: Vec::new(), outcome: Outcome::default() };
+    let mut walk = Walk {
+        volume,
+        builder,
+        stretch,
+        changes,
+        policy,
+        lost: Vec::new(),
+        in_quarantine: RangeSet::new(),
+        outcome: Outcome::default(),
+    };
     match root {
-        Some(Root { ptr, page, bounds, lost }) => {
-            walk.lost = lost;
+        Some(Root { ptr, page, bounds, lost, in_quarantine }) => {
+            (walk.lost, walk.in_quarantine) = (lost, in_quarantine);
             let (mut steps, level) = (Vec::new(), page.child_level());
             walk.open(Visit { ptr, bounds, changes: changes.all() }, page, &mut steps).await?;
             walk.take(steps, level).await?;
@@ -158,6 +180,7 @@ struct Walk<'a, 'w> {
     changes: &'a Changes,
     policy: Option<&'a Policy>,
     lost: Vec<Ptr>,
+    in_quarantine: RangeSet<Vec<u8>>,
     outcome: Outcome,
 }
 
@@ -217,7 +240,10 @@ impl Walk<'_, '_> {
             reader.advance()?;
             let changes = self.changes.split_below(&mut rest, reader.key());
             let bytes = self.changes.bytes(&changes);
-            if policy.is_little(bytes) {
+            let is_in_quarantine = |index| self.in_quarantine.contains(&self.changes.key(index).to_vec());
+            if policy.is_little(bytes)
+                && (self.in_quarantine.is_empty() || !changes.clone().any(is_in_quarantine))
+            {
                 let mut leaf = Candidate { place, bytes, has_only_names: true, ..Candidate::default() };
                 for change in changes.map(|index| self.changes.get(index)) {
                     leaf.has_only_names &= change.is_name();
@@ -245,7 +271,9 @@ impl Walk<'_, '_> {
             }
             let changes = self.changes.split_below(&mut changes, high);
             let is_spared = spared.next_if_eq(&place).is_some();
-            is_keeping = (changes.is_empty() || is_spared) && self.stretch.covers(&low, high);
+            is_keeping = (changes.is_empty() || is_spared)
+                && self.stretch.covers(&low, high)
+                && !self.may_hide_loss(ptr, reader.page().level(), &low, high);
             if is_keeping && is_spared {
                 self.outcome.deferred.push(changes.clone());
             }
@@ -264,6 +292,13 @@ impl Walk<'_, '_> {
             low.extend_from_slice(reader.latest_key());
         }
         Ok(())
+    }
+
+    /// Whether a child of a page of `level` is a lost page in quarantine, or may lead to one.
+    fn may_hide_loss(&self, child: Ptr, level: u8, low: &[u8], high: Option<&[u8]>) -> bool {
+        !self.in_quarantine.is_empty()
+            && (self.lost.contains(&child) || level > 1 && !self.builder.is_untouchable(child))
+            && Bounds { low: low.into(), high: high.map(Vec::from) }.meets(&self.in_quarantine)
     }
 
     async fn graft(&mut self, step: Option<Step>) -> Result<()> {

@@ -23,6 +23,8 @@ pub struct Scan {
     pending: Vec<(Ptr, Option<u8>)>,
     /// Pages that have been given up, which are passed over.
     lost: Vec<Ptr>,
+    /// Pages that end before this key are passed over too.
+    from: Vec<u8>,
     /// The pages of the main tree and its middle level so far.
     pub pages: ExtentSet,
 }
@@ -37,13 +39,13 @@ impl Scan {
         Self::begin(volume, catalog, &catalog.main.shards, &[]).await
     }
 
-    /// From the shard that has `from`, passing over all the damage that is known. What it gives of earlier keys, and
-    /// of those that can't be read, means nothing.
+    /// From the shard that has `from`, passing over all the damage that is known. What it gives of earlier keys means
+    /// nothing, and what it gives of those that a damaged block may have held can be out of date.
     pub async fn around_damage(volume: &Volume, catalog: &Catalog, from: &Key) -> Result<Self> {
         let shards = &catalog.main.shards;
         let known = Vec::from_iter(shards.iter().flat_map(|shard| &shard.damage).map(|damage| damage.block));
-        Self::begin(volume, catalog, &shards[shards.partition_point(|it| it.keys.end <= *from)..], &known)
-            .await
+        let shards = &shards[shards.partition_point(|it| it.keys.end <= *from)..];
+        Ok(Self { from: from.encode(), ..Self::begin(volume, catalog, shards, &known).await? })
     }
 
     async fn begin(
@@ -54,19 +56,30 @@ impl Scan {
     ) -> Result<Self> {
         let main = &catalog.main;
         let damage = || main.shards.iter().flat_map(|shard| &shard.damage);
+        let merge_point = |key: &Key| {
+            let shard = main.shard_of(key);
+            shard
+                .behind
+                .iter()
+                .find(|(keys, _)| keys.contains(key))
+                .map_or(shard.through, |(_, point)| *point)
+        };
         let (mut changes, mut pages, all) = (BTreeMap::new(), ExtentSet::default(), Bounds::default());
         let middles = shards.iter().filter_map(|shard| Some((None, shard.middle?.root)));
-        let runs = catalog.runs.iter().map(|(number, run)| (Some(*number), run.root));
+        let runs = catalog.all_runs().map(|(number, run)| (Some(*number), run.root));
         for (commit, root) in middles.chain(runs).collect::<Vec<_>>() {
             let loaded = load(volume, root, all.clone(), &all, Scrutiny::Checksum).await?;
-            if let Some((ptr, _)) = loaded.damaged.iter().find(|(ptr, _)| !excused.contains(ptr)) {
+            // Only one of a run's bad pages is listed.
+            let is_known = !excused.is_empty() && damage().any(|it| Some(it.place) == commit.map(Place::Run));
+            if let Some((ptr, _)) = loaded.damaged.iter().find(|(ptr, _)| !is_known && !excused.contains(ptr))
+            {
                 return Err(Error::Mismatch(*ptr));
             }
             pages.extend(loaded.pages.into_iter().filter(|_| commit.is_none()).map(Ptr::extent));
             for leaf in loaded.leaves {
                 let mut reader = leaf.read()?;
                 while let Some((key, value)) = reader.item() {
-                    if commit.is_none_or(|commit| commit > main.shard_of(&Key::least_from(key)).through) {
+                    if commit.is_none_or(|commit| commit > merge_point(&Key::least_from(key))) {
                         changes.insert(key.to_vec(), value.map(Vec::from));
                     }
                     reader.advance()?;
@@ -75,7 +88,7 @@ impl Scan {
         }
         let lost = damage().filter(|damage| damage.place == Place::Tree).map(|damage| damage.block).collect();
         let pending = shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
-        Ok(Self { volume: volume.clone(), changes, pending, lost, pages })
+        Ok(Self { volume: volume.clone(), changes, pending, lost, from: Vec::new(), pages })
     }
 
     /// The next items in order, which may be none. `None` at the end.
@@ -109,7 +122,10 @@ impl Scan {
             while let Some((key, value)) = reader.item() {
                 match reader.page().child_level() {
                     None => items.push((key.to_vec(), value.map(Vec::from))),
-                    level => self.pending.push((reader.child()?, level)),
+                    level => {
+                        self.pending.truncate(if *key <= *self.from { from } else { usize::MAX });
+                        self.pending.push((reader.child()?, level))
+                    }
                 }
                 reader.advance()?;
             }

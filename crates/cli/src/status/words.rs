@@ -196,6 +196,7 @@ pub fn damaged_block(damage: &DamageStatus) -> String {
         DamagedPart::Tree => "the main tree".into(),
         DamagedPart::Middle => "a middle level".into(),
         DamagedPart::Run(commit) => format!("the run of commit {commit}"),
+        DamagedPart::Quarantine => "a `shoal repair` that is yet to end".into(),
         DamagedPart::Data { offset } => format!("a file's data, from byte {offset},"),
     };
     format!("the block at {:?} of {whose}", damage.block)

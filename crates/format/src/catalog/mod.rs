@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::merges::Effect;
 use crate::record::{Commit, Record, Refusal, Run, Slice, Turnover, require};
+use crate::repair::Correction;
 use crate::shard::MainTree;
 use crate::{CommitNo, ExtentSet, Ino, Ledger, Ledgers, Ptr, Tag};
 
@@ -133,6 +134,7 @@ impl Catalog {
                 require!(!roots.any(|root| is_freed(root.extent())), "a merge frees its own root");
                 return Ok(Some(effect));
             }
+            Record::Corrected(Correction::Ledgers { .. }) => self.judge_correction()?,
             Record::Compacted { slice, space } => self.judge_slice(slice, space)?,
             Record::SegmentCut { root, segment, space } => self.judge_cut(*root, segment, space)?,
             Record::Reindexed { segments, space } => {
@@ -154,6 +156,7 @@ impl Catalog {
         match record {
             Record::Committed { commit, .. } => self.commit(commit),
             Record::Merged { .. } => self.take_effect(effect.expect("a merge has an effect")),
+            Record::Corrected(Correction::Ledgers { by, through }) => self.correct(*by, *through),
             Record::Compacted { slice, .. } => self.compact(slice),
             Record::SegmentCut { root, segment, .. } => {
                 let mut inputs = self.files.iter_mut().flat_map(|file| &mut file.inputs).flatten();

@@ -17,7 +17,7 @@ use shoal_format::Settings;
 
 pub use self::lanes::run as run_lane;
 pub use self::purge::run as purge_when_due;
-pub use self::reindex::{examine, run as rebuild_when_damaged};
+pub use self::reindex::{examine, rebuild_after_loss, run as rebuild_when_damaged};
 use crate::backlog::Backlog;
 use crate::journal::Journal;
 use crate::space::Allocator;

@@ -18,8 +18,9 @@ use shoal_env::{Mark, Signal};
 use shoal_format::catalog::{Catalog, Segment, SortedFile};
 use shoal_format::inode::Inode;
 use shoal_format::record::{Record, Turnover};
+use shoal_format::repair::Correction;
 use shoal_format::tag::Change;
-use shoal_format::{ExtentSet, Kind, Ledger, Malformed, Ptr, Tag};
+use shoal_format::{ExtentSet, Kind, Ledger, Ledgers, Malformed, Ptr, Tag};
 use shoal_tree::Scan;
 use tokio::sync::RwLock;
 use tracing::{error, warn};
@@ -83,7 +84,7 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             continue;
         }
         let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
-        let rebuilt = rebuild(&compactor, &loan, &catalog).await;
+        let rebuilt = rebuild(&compactor, &loan, &catalog, false).await;
         // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
         compactor.tools.volume.flush().await?;
         match rebuilt {
@@ -98,6 +99,15 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
     }
 }
 
+/// For a repair. The ledgers count items that are gone, so they are corrected to what is found.
+pub async fn rebuild_after_loss(compactor: &Arc<Compactor>) -> Result<()> {
+    let _pin = compactor.tools.allocator.pin();
+    let catalog = freeze(compactor).await?;
+    let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
+    let rebuilt = rebuild(compactor, &loan, &catalog, true).await;
+    compactor.tools.volume.flush().await.and(rebuilt)
+}
+
 /// Freezes all sorted files, and gives the catalog as of the last commit in them.
 async fn freeze(compactor: &Compactor) -> Result<Catalog> {
     let _no_compaction = compactor.reindexer.compactions.write().await;
@@ -108,13 +118,30 @@ async fn freeze(compactor: &Compactor) -> Result<Catalog> {
     Ok(catalog)
 }
 
-async fn rebuild(compactor: &Arc<Compactor>, loan: &Arc<Loan>, catalog: &Catalog) -> Result<()> {
-    if catalog.files.is_empty() {
+async fn rebuild(
+    compactor: &Arc<Compactor>,
+    loan: &Arc<Loan>,
+    catalog: &Catalog,
+    follows_loss: bool,
+) -> Result<()> {
+    if catalog.files.is_empty() && !follows_loss {
         return Ok(());
     }
     warn!("the tag index is damaged; rebuilding it from the inodes");
-    let (segments, ledger) = write_tags(compactor, loan, catalog).await?;
-    if ledger != catalog.files.iter().map(|file| file.ledger).sum() {
+    let (segments, found) = write_tags(compactor, loan, catalog).await?;
+    if follows_loss {
+        let Ledgers { items, tags, inodes } = catalog.ledgers;
+        let by = Ledgers {
+            items: found.items - items,
+            tags: found.tags - tags,
+            inodes: found.inodes.wrapping_sub(inodes),
+        };
+        let correction = Correction::Ledgers { by, through: catalog.last_commit };
+        compactor.tools.journal.append(Record::Corrected(correction)).await?;
+        if catalog.files.is_empty() && segments.is_empty() {
+            return Ok(());
+        }
+    } else if found.tags != catalog.files.iter().map(|file| file.ledger).sum() {
         compactor.tools.env.mark(Mark::Unbalanced);
         return Err(Error::Volume("the inodes' tags don't balance the index's ledger".into()));
     }
@@ -130,18 +157,20 @@ async fn rebuild(compactor: &Arc<Compactor>, loan: &Arc<Loan>, catalog: &Catalog
     Ok(())
 }
 
-/// Writes the tags of all files that belong in the index, as segments that overlap one another.
+/// Writes the tags of all files that belong in the index, as segments that overlap one another. Adds up all that it reads.
 async fn write_tags(
     compactor: &Compactor,
     loan: &Arc<Loan>,
     catalog: &Catalog,
-) -> Result<(Vec<Segment>, Ledger)> {
+) -> Result<(Vec<Segment>, Ledgers)> {
     let mut scan = Scan::new(&compactor.tools.volume, catalog).await?;
-    let (mut segments, mut ledger) = (Vec::new(), Ledger::default());
+    let (mut segments, mut found) = (Vec::new(), Ledgers::default());
     let (mut entries, mut bytes, mut named) = (Vec::new(), 0, None);
     loop {
         let batch = scan.next_batch().await?;
         for (key, value) in batch.iter().flatten() {
+            found.items += Ledger::of_item(&key.encode(), value);
+            found.inodes += i64::from(key.kind == Kind::Inode);
             let inode = (key.kind == Kind::Inode).then(|| Inode::decode(value)).transpose()?;
             let inode = inode.filter(Inode::is_indexed).inspect(|_| named = Some(key.ino));
             let spilled =
@@ -157,12 +186,12 @@ async fn write_tags(
             entries.sort_unstable();
             let mut writer = BlockWriter::new(&compactor.tools.volume, loan.clone(), Packing::Tight);
             let written = shoal_tags::write_chunk(&mut writer, &entries, &compactor.tools.settings).await?;
-            ledger += written.ledger;
+            found.tags += written.ledger;
             segments.push(written.into_segment(writer.finish().await?));
             (entries, bytes) = Default::default();
         }
         if batch.is_none() {
-            return Ok((segments, ledger));
+            return Ok((segments, found));
         }
     }
 }

@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use shoal_disk::Result;
 use shoal_env::{Env, Mark};
 use shoal_format::parity::Condition;
-use shoal_format::shard::{Damage, MainTree, Shard};
+use shoal_format::shard::{Damage, MainTree, Place, Shard};
 use shoal_format::status::DamageStatus;
 use shoal_format::wire::Objection;
-use shoal_format::{Ino, Key, KeyRange, Ptr};
+use shoal_format::{CommitNo, Ino, Key, KeyRange, Ptr};
 use tracing::{error, warn};
 
 use super::Merger;
@@ -26,7 +27,36 @@ pub struct Requests {
     pub retry: Vec<Ptr>,
     /// Keys at which readers have met a bad page.
     pub examine: Vec<Key>,
+    /// Those that running jobs have taken.
+    pub examining: Vec<Key>,
     pub give_up: Vec<DamageStatus>,
+    pub quarantine: Option<Quarantine>,
+    /// The runs up to this commit don't wait for their time.
+    pub hurried: CommitNo,
+}
+
+#[derive(Clone)]
+pub enum Quarantine {
+    Begin(RangeSet<Key>),
+    End,
+}
+
+impl Quarantine {
+    /// `None` if it leaves the shard as it is.
+    pub fn applied_to(&self, old: &Shard) -> Option<Shard> {
+        let mut shard = old.clone();
+        match self {
+            Self::Begin(keys) => shoal_tree::quarantine(&mut shard, keys),
+            Self::End => shard = shard.released(),
+        }
+        (shard != *old).then_some(shard)
+    }
+}
+
+/// Whether damage that has passed, or that a repair has let go of, has left work for a merge.
+pub fn has_aftermath(shard: &Shard) -> bool {
+    shard.damage.iter().any(|damage| damage.place == Place::Quarantine { is_merged: false })
+        || !shoal_tree::able_to_catch_up(shard, &[]).is_empty()
 }
 
 fn all_damage(shards: &[Arc<Shard>]) -> impl Iterator<Item = &Damage> {
@@ -83,6 +113,41 @@ impl Merger {
             }
         }
         Ok(())
+    }
+
+    /// Has merges read the pages on the way to these keys, even if other damage blocks them.
+    pub fn examine(&self, mut keys: Vec<Key>) {
+        keys.retain(|key| shoal_format::key::range::all().contains(key));
+        self.requests.lock().examine.extend(keys);
+        self.requested.raise();
+    }
+
+    /// Has the commits up to `last` merged at once. True if they are, and no report of damage is left to look into.
+    pub fn hurry(&self, last: CommitNo) -> bool {
+        let is_idle = {
+            let requests = &mut *self.requests.lock();
+            requests.hurried = last;
+            requests.examine.is_empty() && requests.examining.is_empty()
+        };
+        let catalog = &self.tools.published.read().state.catalog;
+        is_idle
+            && catalog.runs.front().is_none_or(|(number, _)| *number > last)
+            && !catalog.main.shards.iter().any(|shard| has_aftermath(shard))
+    }
+
+    /// Whether a block that is waited for reads right.
+    pub async fn has_any_come_back(&self) -> Result<bool> {
+        let shards = self.main_tree().shards;
+        Ok(self.probe(&shards).await?.len() < all_damage(&shards).map(|damage| damage.keys.len()).sum())
+    }
+
+    /// Returns once it is durable.
+    pub async fn change_quarantine(&self, change: Quarantine) {
+        self.requests.lock().quarantine = Some(change.clone());
+        while self.main_tree().shards.iter().any(|shard| change.applied_to(shard).is_some()) {
+            self.tools.env.sleep(self.tools.settings.heartbeat / 4).await;
+        }
+        self.requests.lock().quarantine = None;
     }
 
     /// An operator's order. Returns once it is durable. A block that has come back meanwhile is left alone.

@@ -23,7 +23,7 @@ use shoal_format::{ExtentSet, Settings, TreeVersion};
 use tracing::debug;
 
 use self::damage::Requests;
-pub use self::damage::{report as damage_report, try_again};
+pub use self::damage::{Quarantine, report as damage_report, try_again};
 pub use self::schedule::run;
 use crate::journal::Journal;
 use crate::space::{Allocator, Loan, Need};

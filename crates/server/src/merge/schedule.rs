@@ -108,6 +108,7 @@ impl Scheduler {
         self.is_late =
             is_hurried || arrivals.iter().flatten().any(|at| now - *at > settings.merge_delay * 3 / 2);
         self.obey_orders();
+        self.change_quarantine();
         if is_short {
             workers.take_space_back();
         }
@@ -116,6 +117,7 @@ impl Scheduler {
             // Near the backlog's limits, the older half doesn't wait for its time.
             let runs = &self.backlog.runs;
             let early = runs.get(runs.len() / 2).map(|(number, _)| *number).filter(|_| is_hurried);
+            let early = early.max(Some(merger.requests.lock().hurried));
             let (mut due, space) = (Vec::new(), self.affordable());
             for (place, (track, arrival)) in self.tracks.values().zip(&arrivals).enumerate() {
                 let is_old = arrival.is_some_and(|at| is_short || now - at >= settings.merge_delay);
@@ -196,7 +198,7 @@ impl Scheduler {
         let requests = self.merger.requests.lock();
         requests.examine.iter().any(|key| shard.keys.contains(key))
             || shard.damage.iter().any(|damage| !damage.is_given_up && requests.retry.contains(&damage.block))
-            || !shoal_tree::able_to_catch_up(shard, &[]).is_empty()
+            || super::damage::has_aftermath(shard)
     }
 
     fn affordable(&self) -> Affordable {
@@ -241,6 +243,15 @@ impl Scheduler {
                     "giving up the keys of damaged blocks, as ordered"
                 );
                 self.merger.tools.env.mark(Mark::DamageGivenUp);
+                self.rearrange(place, vec![shard.into()]);
+            }
+        }
+    }
+
+    fn change_quarantine(&mut self) {
+        let Some(change) = self.merger.requests.lock().quarantine.clone() else { return };
+        for (place, old) in self.backlog.main.shards.clone().iter().enumerate() {
+            if let Some(shard) = change.applied_to(old).filter(|_| !self.track(place).is_busy) {
                 self.rearrange(place, vec![shard.into()]);
             }
         }
@@ -344,7 +355,9 @@ impl Scheduler {
             let others = self.backlog.main.shards.iter().filter(|shard| !keys.contains(&shard.keys.start));
             let others: Vec<_> = others.flat_map(|shard| &shard.damage).map(|damage| damage.block).collect();
             requests.retry.retain(|block| others.contains(block));
-            requests.examine.extract_if(.., |key| keys.contains(key)).collect()
+            let taken = Vec::from_iter(requests.examine.extract_if(.., |key| keys.contains(key)));
+            requests.examining.extend_from_slice(&taken);
+            taken
         };
         if settings.merge_bytes_per_s > 0 {
             let cost = Duration::from_secs_f64(bytes as f64 / settings.merge_bytes_per_s as f64);
@@ -415,6 +428,7 @@ impl Scheduler {
     fn finish(&mut self, (keys, runs, outcome): Ended) -> Result<()> {
         let Tools { env, settings, .. } = &self.merger.tools;
         self.busy.retain(|busy| *busy != keys);
+        self.merger.requests.lock().examining.retain(|key| !keys.contains(key));
         let why = match outcome? {
             Err(Setback::Failed(why)) => why,
             Err(Setback::NoSpace) => Error::NoSpace.to_string(),

@@ -11,11 +11,18 @@ use tracing::warn;
 use super::Parts;
 
 /// Returns once the change is complete and durable.
-pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
+pub async fn obey(parts: &std::sync::Arc<Parts>, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,
+        Order::Repair { by, stage } => {
+            let ours = parts.clone();
+            parts
+                .env
+                .start(shoal_env::Lane::Bulk, async move { crate::repair::obey(&ours, by, stage).await })
+                .await
+        }
         Order::GiveUp(listed) => parts.merger.give_up(&listed).await,
         Order::AddDisk { address, serial } => parts.disk_adder.offers.make(address, serial).await,
     }

@@ -60,6 +60,8 @@ pub struct Parts {
     pub spreader: Arc<Spreader>,
     /// Held by the one long declaration that is being entered.
     pub turn_to_declare: tokio::sync::Mutex<()>,
+    /// Held by the stage of a repair that is under way.
+    pub turn_to_repair: tokio::sync::Mutex<()>,
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.

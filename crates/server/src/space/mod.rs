@@ -11,6 +11,7 @@ mod fragments;
 mod free_tree;
 mod grants;
 mod keeper;
+mod leaks;
 mod packed;
 mod patrol;
 mod pool;
@@ -42,6 +43,7 @@ use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::keeper::keep_snapshots;
+pub use self::leaks::free_leaks;
 pub use self::pool::{Need, Pool, Resort};
 use self::uptime::Uptime;
 use crate::journal::{Journal, Ticket};
@@ -69,6 +71,8 @@ pub struct Allocator {
     /// There may be more to discard.
     ripened: Signal,
     keeper_wanted: Signal,
+    /// Held by whoever frees space that nothing leads to, so that it isn't freed twice.
+    finding_leaks: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -145,6 +149,7 @@ impl Allocator {
             settled: Signal::default(),
             ripened: Signal::default(),
             keeper_wanted: Signal::default(),
+            finding_leaks: Default::default(),
         }
     }
 

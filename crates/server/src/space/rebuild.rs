@@ -24,23 +24,20 @@ use super::{Loan, Settler};
 
 pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>, damage: &Error) -> Result<()> {
     error!("the free tree is damaged: {damage}; rebuilding it");
+    let _alone = settler.allocator.finding_leaks.lock().await;
     let state = settler.published.read().state.clone();
     let claims = claims(&settler.volume, &state, settler.settings.pool_extents as usize).await?;
 
     let mut writer = BlockWriter::new(&settler.volume, loan.clone(), Packing::Aligned);
     let mut builder = Builder::new(&mut writer, settler.settings.page_bytes, Caching::Skip);
     let mut large = vec![Packed::default(); settler.volume.disks().count()];
-    let (mut claimed_to, mut bytes) = (DiskAddr(0), 0);
-    for claim in merge(&claims, |claim| claim.start.0) {
-        if let Some(len @ 1..) = claim.start.0.checked_sub(claimed_to.0) {
-            let extent = Extent { start: claimed_to, len };
-            builder.push(&free::key_by_end(extent.end()), Some(&free::value(extent))).await?;
-            if free::is_large(extent) {
-                large[extent.start.disk()].push(extent);
-            }
-            bytes += len;
+    let mut bytes = 0;
+    for extent in gaps(&claims) {
+        builder.push(&free::key_by_end(extent.end()), Some(&free::value(extent))).await?;
+        if free::is_large(extent) {
+            large[extent.start.disk()].push(extent);
         }
-        claimed_to = claimed_to.max(claim.end());
+        bytes += extent.len;
     }
     for extent in merge(&large, |extent| extent.start.offset()) {
         let key = free::keys(extent).last().expect("an extent has a key");
@@ -55,8 +52,18 @@ pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>, damage: &Error) -> Res
     Ok(())
 }
 
+/// What lies between the claims, in order.
+pub fn gaps(claims: &[Packed]) -> impl Iterator<Item = Extent> {
+    let mut claimed_to = DiskAddr(0);
+    merge(claims, |claim| claim.start.0).filter_map(move |claim| {
+        let start = claimed_to;
+        claimed_to = claimed_to.max(claim.end());
+        (claim.start > start).then(|| Extent { start, len: claim.start.0 - start.0 })
+    })
+}
+
 /// All that isn't the free tree's to hold, what lies outside the volume too, packed about `most` at a time.
-async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<Packed>> {
+pub async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<Packed>> {
     let (State { accounts, catalog, .. }, snapshots) = (state, state.snapshots());
     let mut claimed = ExtentSet::from_iter([Extent { start: DiskAddr(0), len: 1 << 63 }]);
     claimed.remove_all(&accounts.extent);
@@ -72,7 +79,7 @@ async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<Packe
             |why: &Error| error!("snapshot {name:?} can't be read: {why}; if that lasts, delete it");
         packs.extend(claims_of_tree(volume, snapshot.held, most).await.inspect_err(complain)?);
         // The data of items that were given up was never freed, so no held tree has it. A snapshot may still reach it.
-        if !snapshot.is_deleted && (!catalog.main.is_healthy() || Some(snapshot.id) <= snapshots.unlisted) {
+        if !snapshot.is_deleted && (!catalog.main.is_whole() || Some(snapshot.id) <= snapshots.unlisted) {
             let (image, _) = read_image(volume, snapshot).await?;
             packs.extend(claims_of(volume, &image.catalog, most).await.inspect_err(complain)?);
         }

@@ -39,6 +39,8 @@ pub struct Accountant {
     pub members: Arc<Members>,
     pub backlog: Arc<Backlog>,
     pub rounds: Rounds,
+    /// Held while the inodes are counted.
+    pub counting: tokio::sync::Mutex<()>,
     /// Until then, the last node that was given abandoned directories may still be marking them as its own.
     pub next_handover: Mutex<Instant>,
 }

@@ -35,7 +35,8 @@ impl Accountant {
         }
     }
 
-    async fn recount(&self) -> Result<()> {
+    pub async fn recount(&self) -> Result<()> {
+        let _alone = self.counting.lock().await;
         if self.look(|totals| totals.are_exact) != Some(false) {
             return Ok(());
         }
@@ -65,10 +66,10 @@ impl Accountant {
 
     async fn count(&self, catalog: &Catalog) -> Result<Sums> {
         let (mut scan, mut sums) = (Scan::new(&self.volume, catalog).await?, Sums::default());
-        let is_healthy = catalog.main.is_healthy();
+        let is_whole = catalog.main.is_whole();
         while let Some(items) = scan.next_batch().await? {
             for (key, inode) in items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
-                if is_healthy || catalog.main.can_read(&key.only()) {
+                if is_whole || catalog.main.can_read(&key.only()) {
                     sums.add_change(key.ino, None, Some(inode));
                 }
             }

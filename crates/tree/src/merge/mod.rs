@@ -12,6 +12,7 @@ mod divide;
 mod overlay;
 mod part;
 mod points;
+mod quarantine;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub use self::divide::may_join;
 use self::overlay::Layer;
 use self::part::{Output, Part, Source};
 pub use self::points::{able_to_catch_up, give_up};
+pub use self::quarantine::{keys_in_doubt, quarantine};
 use crate::deferral::Policy;
 use crate::load::{Loaded, Scrutiny, find_damage, load};
 use crate::rewrite::{Bounds, retire};
@@ -133,6 +135,10 @@ impl<'a> Merge<'a> {
                 root,
                 bounds,
                 lost: lost_blocks(shard).collect(),
+                in_quarantine: shard
+                    .in_quarantine()
+                    .map(|keys| keys.start.encode()..keys.end.encode())
+                    .collect(),
                 segments,
                 policy,
                 is_healthy: shard.is_healthy(),
@@ -202,7 +208,14 @@ impl<'a> Merge<'a> {
             layers.push(Layer::of_middle(middle.leaves));
         }
         for (share, run) in self.job.runs.iter().zip(runs) {
-            match run.damaged.first() {
+            let is_excused = |shard: &Shard| {
+                quarantine::excuses(
+                    shard,
+                    &points::lacking(shard, share.commit, &share.touches),
+                    &run.damaged,
+                )
+            };
+            match run.damaged.first().filter(|_| !shards.iter().all(is_excused)) {
                 None => layers.push(Layer::of_run(share, run.leaves)),
                 Some((block, _)) => {
                     for shard in &mut *shards {
@@ -303,6 +316,10 @@ impl<'a> Merge<'a> {
         let mut shard = Shard { keys, root, middle, end, work, ..old[0].clone() };
         let through = self.shards.iter().map(|shard| shard.through).fold(self.job.upto, Ord::max);
         points::advance(&mut shard, self.job.upto, through);
+        let is_merged = able_to_catch_up(&shard, &[]).is_empty();
+        for damage in shard.damage.iter_mut().filter(|damage| damage.is_in_quarantine()) {
+            damage.place = Place::Quarantine { is_merged };
+        }
         Ok(Merged { shards: vec![shard.into()], leaves, space: tree.space, inner_pages: tree.inner_pages })
     }
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use shoal_disk::{BlockWriter, Caching, Packing, Result, Space, Volume};
 use shoal_format::page::Page;
 use shoal_format::record::Turnover;
@@ -37,6 +38,7 @@ pub struct Source {
     pub root: Option<(Ptr, Page)>,
     pub bounds: Bounds,
     pub lost: Vec<Ptr>,
+    pub in_quarantine: RangeSet<Vec<u8>>,
     pub segments: Vec<Segment>,
     pub policy: Policy,
     /// Otherwise the leader can't tell what the ledger should come to, so each part checks its own.
@@ -70,12 +72,22 @@ impl Output {
     pub async fn merge_part(self, source: Arc<Source>, keys: KeyRange, layers: Vec<Layer>) -> Result<Part> {
         let stretch = Bounds::of(&keys);
         let touches: usize = layers.iter().map(|layer| layer.touches().len()).sum();
-        let Overlay { changes, blocked, taken } =
-            overlay(layers, &stretch, &source.segments, !source.is_healthy)?;
+        let Overlay { changes, blocked, taken } = overlay(
+            layers,
+            &stretch,
+            &source.segments,
+            !source.is_healthy && !stretch.meets(&source.in_quarantine),
+        )?;
         let mut writer = self.writer();
         let mut builder = self.builder(&mut writer, OF_TREE);
         let (bounds, lost) = (source.bounds.clone(), source.lost.clone());
-        let root = source.root.clone().map(|(ptr, page)| Root { ptr, page, bounds, lost });
+        let root = source.root.clone().map(|(ptr, page)| Root {
+            ptr,
+            page,
+            bounds,
+            lost,
+            in_quarantine: source.in_quarantine.clone(),
+        });
         let outcome = rewrite(&mut builder, root, &stretch, &changes, Some(&source.policy)).await?;
         let tree = Piece { edge: builder.suspend(), used: writer.finish().await? };
 

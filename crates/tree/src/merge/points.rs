@@ -33,7 +33,8 @@ pub fn segments(shard: &Shard) -> Vec<Segment> {
 /// The keys that are behind, but that nothing would block if the blocks in `retry` read right.
 pub fn able_to_catch_up(shard: &Shard, retry: &[Ptr]) -> Vec<(KeyRange, CommitNo)> {
     let mut behind: RangeMap<_, _> = shard.behind.iter().cloned().collect();
-    let standing = shard.damage.iter().filter(|damage| !retry.contains(&damage.block));
+    let standing =
+        shard.damage.iter().filter(|damage| !retry.contains(&damage.block) && !damage.is_in_quarantine());
     standing.flat_map(|damage| &damage.keys).for_each(|keys| behind.remove(keys.clone()));
     behind.into_iter().collect()
 }
@@ -45,7 +46,11 @@ pub fn advance(shard: &mut Shard, upto: CommitNo, through: CommitNo) {
     for blocked in shard.blocked() {
         new.extend(old.overlapping(blocked).map(|(keys, point)| (range::clip(keys, blocked), *point)));
     }
-    let lost = shard.damage.iter().filter(|damage| damage.is_given_up).flat_map(|damage| &damage.keys);
+    let lost = shard
+        .damage
+        .iter()
+        .filter(|damage| damage.is_given_up && !damage.is_in_quarantine())
+        .flat_map(|damage| &damage.keys);
     let lost: RangeSet<Key> = lost.cloned().collect();
     lost.iter().for_each(|keys| new.remove(keys.clone()));
     // No run is kept for lost keys, so they can't wait for one.
@@ -73,13 +78,17 @@ pub fn note_page(shard: &mut Shard, block: Ptr, place: Place, bounds: &Bounds) -
 
 /// Notes a page of a run. All the changes that the shard still needs from that run have to wait.
 pub fn note_run(shard: &mut Shard, block: Ptr, commit: CommitNo, touches: &[Touch]) -> bool {
+    note(shard, block, Place::Run(commit), lacking(shard, commit, touches))
+}
+
+/// The keys of a run that the shard has yet to merge.
+pub fn lacking(shard: &Shard, commit: CommitNo, touches: &[Touch]) -> Vec<KeyRange> {
     let points = points(shard);
     let needed = touches.iter().flat_map(|Touch { keys, .. }| {
         let lacking = points.overlapping(keys).filter(|(_, point)| **point < commit);
         lacking.map(|(lacking, _)| range::clip(lacking, keys))
     });
-    let keys = needed.collect();
-    note(shard, block, Place::Run(commit), keys)
+    needed.collect()
 }
 
 fn note(shard: &mut Shard, block: Ptr, place: Place, mut keys: Vec<KeyRange>) -> bool {
