@@ -85,6 +85,7 @@ impl Weather {
         for damage in after.iter().filter(|damage| before.iter().all(|old| old.block != damage.block)) {
             assert!(bad.contains(&damage.block), "{damage:?} reads right");
             seen.insert(match damage.place {
+                Place::Quarantine { .. } => unreachable!("nothing is repaired here"),
                 Place::Tree => "a damaged page",
                 Place::Middle => "a damaged middle level",
                 Place::Run(_) => "a damaged run",
