@@ -13,6 +13,7 @@ use shoal_format::lock::Intent;
 use shoal_format::pieces::{self, PIECE_BYTES};
 use shoal_format::quota::{Label, Relabelling};
 use shoal_format::tag::NAMELESS_XATTR;
+use shoal_format::totals::Sums;
 use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr};
 
 use super::survey::Survey;
@@ -116,6 +117,11 @@ impl Fixer<'_> {
     async fn set(&self, key: &Key, value: Option<Vec<u8>>) -> Result<()> {
         self.change(|txn| {
             txn.lock(if key.kind == Kind::Entry { key.only() } else { range::body(key.ino) }, Intent::Write)?;
+            if key.kind == Kind::Inode {
+                let mut sums = Sums::default();
+                sums.add_change(key.ino, txn.get(key)?.as_deref(), value.as_deref());
+                txn.sums.extend(sums.iter());
+            }
             match &value {
                 Some(value) => txn.put(key.clone(), value),
                 None => txn.delete(key.clone()),
@@ -234,9 +240,21 @@ impl Fixer<'_> {
         let core = &self.node.core;
         let locking =
             core.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Write).map(drop));
-        core.env.timeout(3 * self.node.lease().1, locking).await.unwrap_or_else(|_| {
-            Err(Error::Refused(format!("{path} is open on some node, or may be on one that is away; close it, and run the command again")))
-        })
+        let (mut locking, is_any_away) =
+            (std::pin::pin!(locking), || core.with(|state| state.news.is_any_away));
+        loop {
+            // Until `absence_timeout`, such a node counts as having every file open. It may be an earlier repair.
+            let was_any_away = is_any_away();
+            match core.env.timeout(3 * self.node.lease().1, &mut locking).await {
+                Ok(locked) => return locked,
+                Err(_) if was_any_away || is_any_away() => {}
+                Err(_) => {
+                    return Err(Error::Refused(format!(
+                        "{path} is open on some node; close it, and run the command again"
+                    )));
+                }
+            }
+        }
     }
 
     /// Removes all its entries and links. Gives its inode's bytes, as they were before.

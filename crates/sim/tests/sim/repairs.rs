@@ -292,8 +292,8 @@ async fn lose_and_repair(cluster: &Arc<Cluster>, seed: u64) -> BTreeSet<Finding>
 fn whatever_pages_are_lost_nothing_stale_comes_back_and_the_check_is_clean() {
     shoal_sim::show_logs("off");
     let mut fates = BTreeSet::new();
-    let var = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    for seed in var("FROM", 0)..var("TO", 24) {
+    let batch = std::env::var("SHOAL_SEED").map_or(1, |seed| seed.parse::<u64>().unwrap() % (1 << 32));
+    for seed in batch * 24..(batch + 1) * 24 {
         let settings = Settings {
             page_bytes: 512,
             shard_bytes: 16 << 10,
