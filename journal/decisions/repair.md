@@ -39,6 +39,14 @@ Readers already fail on a shard's list of damage. So quarantine is one more kind
 | Reporting a bad page as a reader would makes the leader list it | It ignores a report for a key that other damage already blocks | A stage of the repair has it look regardless |
 | A directory that isn't in doubt can be read, to spell a path | It can still be waiting for a damaged run | The survey remembers each directory's name |
 
+Then about half failed later on. Deleting an inode left it out of the commit's sums. And a repair that had been killed counted as a node that is away, with every file open, so the next one refused; it now waits. With those mended, 432 seeds passed.
+
+| Planted bug | Caught by |
+|---|---|
+| Doubtful spans are kept, and not copied | The checker, at the first seed: sectors had been reused |
+| Doubtful entries are kept | The first seed: a name had come back |
+| Every node can read keys in quarantine | The second seed: a file that was synced meanwhile was gone |
+
 ## What it costs
 
 Six passes over the metadata, each in one task: pages, two surveys, index, totals and space. The last three could be one. They were left apart since two existed, and a repair is rare. It has not been timed on a large volume.
