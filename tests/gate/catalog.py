@@ -111,7 +111,8 @@ def new_seeds(seed: int, shoal: Path) -> list[Job]:
         job = Job(f"seeds/promises-{profile}-{seed}", [], needs={"python"}, like="seeds/promises")
         job.command = [str(promises / "run"), f"--profile={profile}", f"--seed={seed}", "--secs=60"]
         job.command.append(f"--keep={job.kept_logs}/record")
-        job.environment["SHOAL"] = str(shoal)
+        # A release build has no misdeeds.
+        job.environment["SHOAL"] = str(TARGET / "debug/shoal" if profile == "misdeeds" else shoal)
         if profile == "rolling":
             job.needs = {"next release"}
         jobs.append(job)

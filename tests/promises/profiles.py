@@ -186,7 +186,7 @@ PROFILES = {
     "changes": Profile("nodes are evicted, and disks added", ("changes",), size="768MiB", stores=2, faults=FAULTS | dict(evict=8, add_disk=4, terminate=10)),
     "settings": Profile("every process has settings of its own", ("any-settings",), drawn=ANY),
     "extremes": Profile("likewise, with the least that each may be", ("any-settings",), drawn=ANY | LEAST, size="1GiB", gap=3),
-    "misdeeds": Profile("helping servers return wrong results", ("helpers",), servers=4, settings=SMALL + ("test_misdeed=any", "leader_locks_per_s=0"), size="1GiB", aims=AT_STANDBYS),
+    "misdeeds": Profile("helping servers return wrong results, which takes a development build", ("helpers",), servers=4, settings=SMALL + ("test_misdeed=any", "leader_locks_per_s=0"), size="1GiB", aims=AT_STANDBYS),
     "wide": Profile("16 mounts, one store, short leases and many faults", nodes=16, stores=1, settings=("lease=1500ms",), lease=1.5, pause=0.02, gap=1, at_once=4),
     "rivals": Profile("nodes and users race by rename, in a sticky directory, by chown and chmod, and within a page", ("one-winner", "sticky", "set-id", "mappings"),
                       is_narrow=True, nodes=4, seats=RIVALS, gap=4, at_once=2),

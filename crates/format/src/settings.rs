@@ -213,11 +213,12 @@ settings! {
     /// as the schedule says. Turn it on, on every server, if the volume has room for that. See journal/decisions/snapshots.md.
     snapshot_schedule: Schedule = Schedule::default(),
 
-    /// For fault tests only: what this server does wrong, on purpose, while it helps another.
+    /// For fault tests only: what this server does wrong, on purpose, while it helps another. A release build lacks it.
     ///
     /// Off by default, since it spoils real jobs. It shows that the leader notices each misdeed, and gains nothing
     /// that could be measured. Turn it on only in a test. See journal/76-what-can-go-wrong-with-a-helping-server.md.
     #[doc(hidden)]
+    #[cfg_attr(not(debug_assertions), serde(skip))]
     test_misdeed: Misdeed = Misdeed::None,
 }
 
@@ -255,6 +256,9 @@ pub enum Misdeed {
 }
 
 impl Misdeed {
+    /// Only a build with assertions, as tests use, has their code.
+    pub const ARE_BUILT: bool = cfg!(debug_assertions);
+
     pub const EACH: [Self; 9] = {
         use Misdeed::*;
         [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, FreesRun, OtherKind, FalseDamage]

@@ -20,8 +20,8 @@ pub struct Args {
     /// Fill the volume, and empty it again, every half minute. Give a small --size
     #[arg(long)]
     pub fill: bool,
-    /// Cut the volume into many shards, aim half the faults at helping servers, and have those return wrong
-    /// or late results now and then
+    /// Cut the volume into many shards, and aim half the faults at helping servers. In a development build
+    /// those also return wrong or late results now and then
     #[arg(long, requires = "dir")]
     pub helpers: bool,
     /// The --store is on the Ceph that `bench/ceph` runs in DIR; its daemons get the stores' faults

@@ -46,8 +46,7 @@ use worker::{Event, Job};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// For `--helpers`. So little work makes dozens of shards, and keeps the standbys busy with them.
-const HELPER_SETTINGS: [&str; 4] =
-    ["shard_bytes=8KiB", "page_bytes=1KiB", "merge_delay=100ms", "test_misdeed=any"];
+const HELPER_SETTINGS: [&str; 3] = ["shard_bytes=8KiB", "page_bytes=1KiB", "merge_delay=100ms"];
 
 /// Fails, after printing the result, if any promise was broken.
 pub fn run(args: &Args) -> Result<()> {
@@ -90,7 +89,8 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
         }
     };
     let plan = Plan { power_loss: true, own_groups: firewall.is_some(), ..Plan::default() };
-    let usual = HELPER_SETTINGS.into_iter().filter(|_| args.helpers);
+    let misdeeds = shoal_format::settings::Misdeed::ARE_BUILT.then_some("test_misdeed=any");
+    let usual = HELPER_SETTINGS.into_iter().chain(misdeeds).filter(|_| args.helpers);
     let site = Site::open_with(&args.site.with_settings(usual), plan)?;
     let keeper = Keeper::new(Cluster::open(dir)?, ceph);
     firewall.iter().try_for_each(|firewall| firewall.meet(&keeper.cluster.ps()))?;

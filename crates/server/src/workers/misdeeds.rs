@@ -1,6 +1,6 @@
 //! Makes a helping server go wrong on purpose, so that fault tests can show that the leader notices.
 //!
-//! Only the setting `test_misdeed` leads here. Each misdeed spoils a real job or its real product.
+//! Only the setting `test_misdeed` leads here, and a release build has none of it. Each misdeed spoils a real job or its real product.
 
 use std::sync::Arc;
 
@@ -16,7 +16,9 @@ const FOREIGN: Extent = Extent { start: DiskAddr(0), len: SECTOR };
 
 /// What is to go wrong with the next job.
 pub fn draw(env: &Env, setting: Misdeed) -> Misdeed {
-    if setting != Misdeed::Any {
+    if !Misdeed::ARE_BUILT {
+        return Misdeed::None;
+    } else if setting != Misdeed::Any {
         return setting;
     }
     let lot = env.random() as usize % (8 * Misdeed::EACH.len());
@@ -26,7 +28,7 @@ pub fn draw(env: &Env, setting: Misdeed) -> Misdeed {
 /// The job that is done in place of `job`.
 pub fn spoil_job(misdeed: Misdeed, job: &Arc<Job>) -> Arc<Job> {
     match &**job {
-        Job::Merge(merge) if misdeed == Misdeed::Unbalanced => {
+        Job::Merge(merge) if Misdeed::ARE_BUILT && misdeed == Misdeed::Unbalanced => {
             let mut merge = merge.clone();
             merge.runs.pop();
             Arc::new(Job::Merge(merge))
@@ -37,6 +39,9 @@ pub fn spoil_job(misdeed: Misdeed, job: &Arc<Job>) -> Arc<Job> {
 
 /// False if this job gave no occasion for the misdeed.
 pub fn spoil_product(misdeed: Misdeed, job: &Job, product: &mut Product) -> bool {
+    if !Misdeed::ARE_BUILT {
+        return false;
+    }
     let merged = |shards| {
         let (leaves, space, inner_pages) = Default::default();
         Product::Merged(Merged { shards, leaves, space, inner_pages })
