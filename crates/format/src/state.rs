@@ -13,6 +13,7 @@ use crate::features::{self, Features};
 use crate::forfeit::Forfeiting;
 use crate::machine_keys::MachineKeys;
 use crate::record::{Merge, Record, Refusal, require};
+use crate::repair::Correction;
 use crate::shard::{self, Shard};
 use crate::snapshot::Snapshots;
 use crate::superblock::Label;
@@ -141,7 +142,8 @@ impl State {
             self.features.set_state(features::KEYS, &self.machine_keys().after(change)?);
             return Ok(ExtentSet::default());
         }
-        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge));
+        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge))
+            || matches!(record, Record::Corrected(Correction::Ledgers { .. }));
         let mut snapshots = None;
         if let Record::Snapshots(step) = record {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");

@@ -120,6 +120,11 @@ pub enum Order {
     Upgrade(release::Release),
     /// Start a pass of the scrub, unless one is under way.
     Scrub,
+    /// A stage of `shoal repair`, which this node runs.
+    Repair {
+        by: Incarnation,
+        stage: crate::repair::Stage,
+    },
     Keys(crate::machine_keys::KeyOrder),
     /// Turn on [`FLAGS`](crate::features::FLAGS).
     AllowFlags,

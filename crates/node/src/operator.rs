@@ -99,7 +99,7 @@ pub async fn revoke_key(env: &Env, devices: &[Arc<dyn Device>], key: &str, patie
     give_order(env, &volume, Order::Keys(order), patience).await
 }
 
-async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
+pub async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
     let until = env.now() + patience;
     loop {
         let greeted = session::greet(env, volume, patience, || Purpose::Order(order.clone())).await;
