@@ -39,6 +39,7 @@ fn a_machine_is_shut_out_under_load_and_stays_out_when_all_restart() {
     eventually(|| cluster.run("grep -q 'is dead' L.log").status.success().then_some(()));
     cluster.ok("for i in $(cat synced); do [ $(cat K/d/$i) = $i ]; done; echo after > K/d/0; sync K/d/0");
     assert_eq!(mounts.each_mut().map(|mount| mount.stop()), [false, true]);
+    cluster.ok("umount -cl L");
 
     // The store remembers by itself.
     let all = ["server-0", "server-1", "store-0"];
