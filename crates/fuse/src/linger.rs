@@ -19,7 +19,9 @@ use shoal_node::Node;
 const IN_A_ROW: Duration = Duration::from_millis(1);
 /// How long we believe that the machine has a core to spare.
 const ROOMY_FOR: Duration = Duration::from_millis(20);
-/// And that it hasn't. Hundreds of mounts on one machine shouldn't all keep asking.
+/// And that it hasn't, at first. A commit or a search crowds any machine for a moment.
+const BURST: Duration = Duration::from_micros(500);
+/// That doubles up to this. Hundreds of mounts on one machine shouldn't all keep asking.
 const CROWDED_FOR: Duration = Duration::from_millis(250);
 
 static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -35,6 +37,7 @@ pub struct Linger {
 struct Seen {
     last_answer: Instant,
     has_room: bool,
+    crowded_for: Duration,
     look_again: Instant,
 }
 
@@ -73,7 +76,12 @@ impl Seen {
         }
         if now >= self.look_again {
             self.has_room = has_room();
-            self.look_again = now + if self.has_room { ROOMY_FOR } else { CROWDED_FOR };
+            self.crowded_for = if self.has_room {
+                self.crowded_for / 4
+            } else {
+                (2 * self.crowded_for).clamp(BURST, CROWDED_FOR)
+            };
+            self.look_again = now + if self.has_room { ROOMY_FOR } else { self.crowded_for };
         }
         self.has_room
     }
@@ -98,7 +106,10 @@ mod tests {
             seen.is_worthwhile(now, || has_room)
         };
         assert!(!after(CROWDED_FOR, true) && after(IN_A_ROW, true) && !after(2 * IN_A_ROW, true));
-        assert!(!after(ROOMY_FOR, false) && !after(IN_A_ROW, false) && !after(IN_A_ROW, true));
+        assert!(!after(ROOMY_FOR, false) && !after(IN_A_ROW, false) && after(IN_A_ROW, true));
+        assert!(
+            !after(ROOMY_FOR, false) && (0..100).all(|_| !after(IN_A_ROW, false)) && !after(IN_A_ROW, true)
+        );
         assert!(!after(CROWDED_FOR, true) && after(IN_A_ROW, true));
     }
 }
