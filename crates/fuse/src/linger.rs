@@ -24,6 +24,7 @@ const BURST: Duration = Duration::from_micros(500);
 /// That doubles up to this. Hundreds of mounts on one machine shouldn't all keep asking.
 const CROWDED_FOR: Duration = Duration::from_millis(250);
 
+static WAY: LazyLock<String> = LazyLock::new(|| std::env::var("SHOAL_LINGER").unwrap_or_default());
 static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Default)]
@@ -75,13 +76,13 @@ impl Seen {
             return false;
         }
         if now >= self.look_again {
-            self.has_room = has_room();
+            self.has_room = *WAY == "always" || has_room();
             self.crowded_for = if self.has_room {
                 self.crowded_for / 4
             } else {
                 (2 * self.crowded_for).clamp(BURST, CROWDED_FOR)
             };
-            self.look_again = now + if self.has_room { ROOMY_FOR } else { self.crowded_for };
+            self.look_again = now + if self.has_room { ROOMY_FOR } else if *WAY == "old" { CROWDED_FOR } else { self.crowded_for };
         }
         self.has_room
     }
