@@ -59,7 +59,7 @@ impl Linger {
     /// For a thread that has just answered a call.
     pub fn is_worthwhile(&self, node: &Node) -> bool {
         !node.settings().linger.is_zero()
-            && self.seen.lock().is_worthwhile(node.env().now(), || has_room(*CORES))
+            && self.seen.lock().is_worthwhile(node.env().now(), || has_room(*CORES * if *WAY == "twice" { 2 } else { 1 }))
     }
 }
 
