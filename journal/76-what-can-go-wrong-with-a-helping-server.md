@@ -64,3 +64,8 @@ So with one bad leaf in a directory, every commit with names on both sides of it
 Kept runs slow no writer, so nothing bounded their space, or the leader's memory. A node now ends its ranges at damage, as it does at a shard's border, and none of the 20 is kept.
 
 It still happens if a node hasn't heard of the damage, or if a commit's ranges are too many to send even with one between each pair of borders.
+
+## Later: no misdeeds in a release
+
+`test_misdeed` now exists only in builds with assertions, which the tests use anyway. A Cargo feature wouldn't do: the simulation needs it, and building the workspace would then turn it on for `shoal` too.
+The price is that the profile `misdeeds` runs on the development build, and that a simulation built with `--release` has no misdeeds.

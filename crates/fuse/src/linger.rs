@@ -3,7 +3,7 @@
 //! Such a program and the mount's thread take turns, each on a core of its own, and waking a core that has
 //! gone to sleep takes longer than most calls do. Lingering saves one of a call's two wake-ups.
 //!
-//! It uses only time that nobody else wants: it needs a machine with a core to spare, and yields as it spins.
+//! It uses only time that nobody else wants: it needs a machine that isn't crowded, and yields as it spins.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -17,14 +17,13 @@ use shoal_node::Node;
 
 /// Answers this close together are taken to be in a row.
 const IN_A_ROW: Duration = Duration::from_millis(1);
-/// How long we believe that the machine has a core to spare.
+/// How long we believe that the machine has room.
 const ROOMY_FOR: Duration = Duration::from_millis(20);
 /// And that it hasn't, at first. A commit or a search crowds any machine for a moment.
 const BURST: Duration = Duration::from_micros(500);
 /// That doubles up to this. Hundreds of mounts on one machine shouldn't all keep asking.
 const CROWDED_FOR: Duration = Duration::from_millis(250);
 
-static WAY: LazyLock<String> = LazyLock::new(|| std::env::var("SHOAL_LINGER").unwrap_or_default());
 static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Default)]
@@ -59,7 +58,7 @@ impl Linger {
     /// For a thread that has just answered a call.
     pub fn is_worthwhile(&self, node: &Node) -> bool {
         !node.settings().linger.is_zero()
-            && self.seen.lock().is_worthwhile(node.env().now(), || has_room(*CORES * if *WAY == "twice" { 2 } else { 1 }))
+            && self.seen.lock().is_worthwhile(node.env().now(), || has_room(*CORES))
     }
 }
 
@@ -76,23 +75,24 @@ impl Seen {
             return false;
         }
         if now >= self.look_again {
-            self.has_room = *WAY == "always" || has_room();
+            self.has_room = has_room();
             self.crowded_for = if self.has_room {
                 self.crowded_for / 4
             } else {
                 (2 * self.crowded_for).clamp(BURST, CROWDED_FOR)
             };
-            self.look_again = now + if self.has_room { ROOMY_FOR } else if *WAY == "old" { CROWDED_FOR } else { self.crowded_for };
+            self.look_again = now + if self.has_room { ROOMY_FOR } else { self.crowded_for };
         }
         self.has_room
     }
 }
 
-/// Whether the threads that want to run, on the whole machine, are fewer than our cores.
+/// Whether the threads that want to run, on the whole machine, are fewer than two for each of our cores.
+/// Lingering threads count among them, and each gives its core up to any other.
 fn has_room(cores: usize) -> bool {
     let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     let running = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<usize>().ok());
-    running.is_some_and(|running| running < cores)
+    running.is_some_and(|running| running < 2 * cores)
 }
 
 #[cfg(test)]
