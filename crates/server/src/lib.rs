@@ -39,6 +39,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod repair;
 mod scrub;
 mod search;
 mod sessions;
@@ -169,7 +170,7 @@ impl Server {
                 };
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.has_copy(), &replaced) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
