@@ -3,7 +3,7 @@
 //! Such a program and the mount's thread take turns, each on a core of its own, and waking a core that has
 //! gone to sleep takes longer than most calls do. Lingering saves one of a call's two wake-ups.
 //!
-//! It uses only time that nobody else wants: it needs a machine with a core to spare, and yields as it spins.
+//! It uses only time that nobody else wants: it needs a machine that isn't crowded, and yields as it spins.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -17,9 +17,11 @@ use shoal_node::Node;
 
 /// Answers this close together are taken to be in a row.
 const IN_A_ROW: Duration = Duration::from_millis(1);
-/// How long we believe that the machine has a core to spare.
+/// How long we believe that the machine has room.
 const ROOMY_FOR: Duration = Duration::from_millis(20);
-/// And that it hasn't. Hundreds of mounts on one machine shouldn't all keep asking.
+/// And that it hasn't, at first. A commit or a search crowds any machine for a moment.
+const BURST: Duration = Duration::from_micros(500);
+/// That doubles up to this. Hundreds of mounts on one machine shouldn't all keep asking.
 const CROWDED_FOR: Duration = Duration::from_millis(250);
 
 static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -35,6 +37,7 @@ pub struct Linger {
 struct Seen {
     last_answer: Instant,
     has_room: bool,
+    crowded_for: Duration,
     look_again: Instant,
 }
 
@@ -73,17 +76,23 @@ impl Seen {
         }
         if now >= self.look_again {
             self.has_room = has_room();
-            self.look_again = now + if self.has_room { ROOMY_FOR } else { CROWDED_FOR };
+            self.crowded_for = if self.has_room {
+                self.crowded_for / 4
+            } else {
+                (2 * self.crowded_for).clamp(BURST, CROWDED_FOR)
+            };
+            self.look_again = now + if self.has_room { ROOMY_FOR } else { self.crowded_for };
         }
         self.has_room
     }
 }
 
-/// Whether the threads that want to run, on the whole machine, are fewer than our cores.
+/// Whether the threads that want to run, on the whole machine, are fewer than two for each of our cores.
+/// Lingering threads count among them, and each gives its core up to any other.
 fn has_room(cores: usize) -> bool {
     let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     let running = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<usize>().ok());
-    running.is_some_and(|running| running < cores)
+    running.is_some_and(|running| running < 2 * cores)
 }
 
 #[cfg(test)]
@@ -98,7 +107,10 @@ mod tests {
             seen.is_worthwhile(now, || has_room)
         };
         assert!(!after(CROWDED_FOR, true) && after(IN_A_ROW, true) && !after(2 * IN_A_ROW, true));
-        assert!(!after(ROOMY_FOR, false) && !after(IN_A_ROW, false) && !after(IN_A_ROW, true));
+        assert!(!after(ROOMY_FOR, false) && !after(IN_A_ROW, false) && after(IN_A_ROW, true));
+        assert!(
+            !after(ROOMY_FOR, false) && (0..100).all(|_| !after(IN_A_ROW, false)) && !after(IN_A_ROW, true)
+        );
         assert!(!after(CROWDED_FOR, true) && after(IN_A_ROW, true));
     }
 }
