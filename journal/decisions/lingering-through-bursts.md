@@ -1,10 +1,5 @@
 # Lingering through bursts, and why a shared file still takes three round trips
 
-<<<<<<< HEAD
-**The change to lingering is parked,** as `1d9e5bfe` and `956375e2`. It was ready while a wrong answer of searches was still open, and no work on speed lands then.
-
-=======
->>>>>>> mount
 ## The problem
 
 On [separate machines](../measurements/separate-machines.md) plain mounts make 294,000 files a second of the 400,000 needed. A writer has 1.2 ms for a file, and spends 0.76 on its own files, 0.70 on shared ones and 0.30 on changes.
