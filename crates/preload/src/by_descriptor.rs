@@ -8,7 +8,8 @@ use crate::descriptors::{Descriptor, are_any, real, with};
 use crate::entry::{Answer, Args, fail};
 use crate::link::{Link, Machine};
 use crate::memory;
-use crate::place::{borrow, identify, is_writable};
+use crate::place::{borrow, identify};
+use crate::writable::is_writable;
 
 const BILLION: i64 = 1_000_000_000;
 

@@ -24,6 +24,7 @@ const CALLS: &[(c_long, &[c_int])] = &[
     (SYS_rt_sigaction, &[]),
     (SYS_getxattr, &[]),
     (SYS_setxattr, &[]),
+    (SYS_fsetxattr, &[NONE]),
     (SYS_fstatfs, &[NONE]),
     (SYS_lseek, &[NONE]),
     (SYS_dup, &[NONE]),

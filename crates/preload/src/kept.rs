@@ -2,6 +2,7 @@
 //!
 //! - **A blank,** of which placeholders are copies. To open one takes two requests. It keeps its mount busy.
 //! - **Its table of mounts,** which tells when something may have been mounted on a path (`paths`).
+//! - **An open directory** on the blank's mount, which tells whether that is read-only (`writable`).
 //! - **The anchors** of its last few directories, for the next files there (`descriptors`).
 
 use std::os::fd::AsFd;
@@ -25,6 +26,7 @@ const STREAK: u32 = 32;
 pub struct Kept {
     made: u32,
     blank: Option<(i32, Directory)>,
+    directory: Option<(i32, Directory)>,
     mounts: Option<(i32, Directory)>,
     /// The latest first.
     anchors: [Option<(i32, Directory)>; 4],
@@ -32,7 +34,7 @@ pub struct Kept {
 
 impl Kept {
     fn all(&self) -> impl Iterator<Item = (i32, Directory)> {
-        [self.blank, self.mounts].into_iter().chain(self.anchors).flatten()
+        [self.blank, self.directory, self.mounts].into_iter().chain(self.anchors).flatten()
     }
 
     /// The program may have closed it unseen, as it may any anchor.
@@ -69,6 +71,11 @@ impl Process {
         let new =
             openat(borrow(anchor), Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;
         self.kept.blank = self.kept.mounts.and_then(|_| self.keep(&new));
+        self.kept.directory = self.kept.blank.and_then(|_| {
+            let opened = openat(borrow(anchor), c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+            self.keep(&opened.map(Fd::new).ok()?)
+        });
+        self.kept.directory.inspect(|(fd, dir)| self.home.open_directory.offer(*fd, dir.mount));
         Some((new, Directory { ino: blank_of(dir.ino), ..dir }))
     }
 
@@ -88,6 +95,7 @@ impl Process {
 
     pub fn close_kept(&mut self) {
         self.home.paths.watch(None);
+        self.home.open_directory.withdraw();
         std::mem::take(&mut self.kept).all().for_each(|kept| self.close_own(kept));
     }
 

@@ -31,3 +31,4 @@ mod process;
 mod reopen;
 mod stack;
 mod stdio;
+mod writable;

@@ -7,8 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, XattrFlags, makedev, openat, setxattr, statx};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, makedev, openat, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::thread::{SecureComputingMode, secure_computing_mode};
 use shoal_ring::{Directory, Name};
@@ -17,8 +16,8 @@ use crate::fd::Fd;
 use crate::line::Line;
 use crate::link::is_stranger;
 use crate::memory::{Path, digits};
-use crate::missing::bare_call;
 use crate::process::home;
+use crate::writable::is_writable;
 
 /// Since Linux 6.8. With a number that may be reused, a new mount could pass for one whose node is paused.
 const UNIQUE_MOUNT: StatxFlags = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
@@ -73,31 +72,6 @@ pub fn path_of(fd: i32, rest: &[u8]) -> Option<Path> {
         _ => &[b"/proc/thread-self/fd/", number, slash, rest],
     };
     Path::of(parts)
-}
-
-/// Whether a directory's mount may be written to at this moment. The kernel tells no file system when that ends.
-///
-/// The filters of services and containers forbid `statmount`. There we ask to set an ACL that is too short to be one.
-/// The kernel looks at the mount first and at the ACL next, and so never gets to the directory.
-pub fn is_writable(mount: u64, from: i32, dir: &[u8]) -> bool {
-    (!is_filtered()).then(|| is_writable_mount(mount)).flatten().unwrap_or_else(|| takes_an_acl(from, dir))
-}
-
-/// `None` for a mount that is detached, or in another namespace.
-fn is_writable_mount(mount: u64) -> Option<bool> {
-    const STATMOUNT: i64 = 457;
-    const BASICS: u64 = 3;
-    let (request, mut found) = ([24, mount, BASICS], [0u64; 10]);
-    let (asked, room) = ((&raw const request).expose_provenance(), (&raw mut found).expose_provenance());
-    let result = bare_call(STATMOUNT, [asked, room, size_of_val(&found), 0, 0, 0]);
-    // The superblock's flags, and then the mount's. In both, the lowest bit means read-only.
-    (result == 0 && found[1] & BASICS == BASICS).then_some((found[4] | found[8]) & 1 == 0)
-}
-
-#[inline(never)]
-fn takes_an_acl(from: i32, dir: &[u8]) -> bool {
-    let refusal = |path: &Path| setxattr(path.get(), c"system.posix_acl_access", &[0], XattrFlags::empty());
-    path_of(from, dir).as_ref().map(refusal) == Some(Err(Errno::INVAL))
 }
 
 /// The part before the last name, with its slash, and that name.
@@ -177,7 +151,7 @@ impl<'a> Place<'a> {
 }
 
 /// Services are often run under a filter that kills them for `open_tree`. A process that adds one turns us off.
-fn is_filtered() -> bool {
+pub fn is_filtered() -> bool {
     static IS_FREE: AtomicBool = AtomicBool::new(false);
     if !IS_FREE.load(Relaxed) {
         IS_FREE.store(matches!(secure_computing_mode(), Ok(SecureComputingMode::Disabled)), Relaxed);

@@ -22,6 +22,7 @@ use crate::link::Link;
 use crate::memory::{Path, signal_mask};
 use crate::paths::Paths;
 use crate::stack::Stack;
+use crate::writable::OpenDirectory;
 
 /// The mounts that one process may have rings to.
 pub const LINKS: usize = 4;
@@ -50,6 +51,7 @@ pub struct Home {
     /// Anchors and kept descriptors are marked too.
     pub is_placeholder: [AtomicBool; DESCRIPTORS],
     pub paths: Paths,
+    pub open_directory: OpenDirectory,
     process: UnsafeCell<MaybeUninit<Process>>,
     /// For whoever holds the lock.
     stack: Stack,
