@@ -39,6 +39,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod repair;
 mod scrub;
 mod search;
 mod sessions;

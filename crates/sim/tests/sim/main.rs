@@ -35,6 +35,7 @@ mod paths;
 mod programs;
 mod pruning;
 mod quotas;
+mod repairs;
 mod returning_blocks;
 mod rings;
 mod scrubs;
