@@ -167,6 +167,8 @@ pub enum Mark {
     SearchWaitedForLeader,
     /// A filter was built of the tags in a chunk that waits.
     ChunkFiltered,
+    /// A searching standby fetched a merged page or a digest, to keep it in memory.
+    PagePinned,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,

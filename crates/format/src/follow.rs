@@ -20,6 +20,8 @@ pub struct CatchUp {
     pub has_state: bool,
     /// How many it has been asked since the last time.
     pub searches: u64,
+    /// It answered searches in this term, and still has those pages in memory.
+    pub has_pages_of: Option<Term>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,6 +50,8 @@ pub struct Changes {
     pub is_answer: bool,
     /// The standbys that are to answer searches, and whether each is ready.
     pub chosen: Vec<(String, bool)>,
+    /// Some other standby has the state too.
+    pub has_spare: bool,
 }
 
 /// A batch of the journal that may not be durable yet, and may never be.

@@ -167,7 +167,7 @@ impl Server {
                 };
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.has_copy(), &replaced) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);

@@ -70,13 +70,17 @@ pub async fn follow(
 ) -> Result<Vec<Option<Bytes>>> {
     assert_eq!(keys.len(), trails.len());
     // The newest run nearly always has the key. Where it hasn't, all the other places are read at once.
-    let mut found = vec![None; keys.len()];
-    let first = visits(trails, |_, trail| if trail.runs > 0 { 0..1 } else { 0..usize::MAX });
-    look(volume, keys, &first, detail, &mut found).await?;
-    let is_missed = |key: usize, trail: &Trail| trail.runs > 0 && found[key].is_none();
-    let second = visits(trails, |key, trail| if is_missed(key, trail) { 1..usize::MAX } else { 0..0 });
-    look(volume, keys, &second, detail, &mut found).await?;
-    Ok(found.into_iter().map(|item| item.and_then(|(_, value)| value)).collect())
+    let (mut found, mut merged) = (vec![None; keys.len()], vec![None; keys.len()]);
+    let by_runs = async {
+        look(volume, keys, &visits(trails, |_, trail| 0..trail.runs.min(1)), detail, &mut found).await?;
+        let is_missed = |key: usize, trail: &Trail| trail.runs > 0 && found[key].is_none();
+        let second = visits(trails, |key, trail| if is_missed(key, trail) { 1..usize::MAX } else { 0..0 });
+        look(volume, keys, &second, detail, &mut found).await
+    };
+    // Side by side, so that a reader that has the runs cached needs one round in all.
+    let others = visits(trails, |_, trail| if trail.runs > 0 { 0..0 } else { 0..usize::MAX });
+    futures::try_join!(by_runs, Box::pin(look(volume, keys, &others, detail, &mut merged)))?;
+    Ok(found.into_iter().zip(merged).map(|(a, b)| a.or(b).and_then(|(_, value)| value)).collect())
 }
 
 /// For each key, keeps what the place of the lowest rank has.

@@ -24,6 +24,7 @@ use shoal_tree::Detail;
 use tokio::sync::Semaphore;
 
 use super::matching::trails;
+use super::siblings::Siblings;
 use crate::view::{Feed, Items, Subscription};
 
 /// The most that one answer holds. The node asks again for the rest.
@@ -44,6 +45,8 @@ pub struct Directories {
     /// The last that may have altered any.
     last_noted: AtomicU64,
     changes: Feed<Noted>,
+    /// Only a standby reads them.
+    pub siblings: Siblings,
 }
 
 #[derive(Clone)]
@@ -60,10 +63,11 @@ impl Directories {
     pub fn new(bytes: u64, last_commit: CommitNo) -> Self {
         let (entries, lifecycle) = ((bytes / OVERHEAD).max(1) as usize, DefaultLifecycle::default());
         Self {
-            cache: Cache::with(entries, bytes, BySize, FixedState::default(), lifecycle),
+            cache: Cache::with(entries.min(1 << 21), bytes, BySize, FixedState::default(), lifecycle),
             altered: (0..entries.div_ceil(8)).map(|_| AtomicU64::new(last_commit.0)).collect(),
             last_noted: AtomicU64::new(last_commit.0),
             changes: Feed::default(),
+            siblings: Siblings::default(),
         }
     }
 
@@ -91,7 +95,19 @@ impl Directories {
         outlines.into_iter().for_each(|(dir, outline)| self.cache.insert(dir, (as_of, outline)));
     }
 
-    fn cached(&self, dir: Ino, view: CommitNo) -> Option<Bytes> {
+    /// Whether more can be cached without pushing any out.
+    pub fn has_room(&self) -> bool {
+        self.cache.weight() < self.cache.capacity() / 8 * 7
+    }
+
+    /// Reads and caches those that it can.
+    pub async fn load(&self, volume: &Volume, items: &Items, dirs: Vec<Ino>) -> Vec<(Ino, Bytes)> {
+        let read = read(volume, items, dirs).await.unwrap_or_default();
+        self.remember(items.upto, read.iter().cloned());
+        read
+    }
+
+    pub fn cached(&self, dir: Ino, view: CommitNo) -> Option<Bytes> {
         let (as_of, outline) = self.cache.get(&dir)?;
         (self.last_altered(dir).load(SeqCst) <= as_of.min(view).0).then_some(outline)
     }
@@ -126,8 +142,9 @@ impl Directories {
                 break;
             }
             let Ok(_reading) = readers.try_acquire() else { break };
-            let read = read(volume, items, missing).await.unwrap_or_default();
-            self.remember(items.upto, read.iter().cloned());
+            let read = self.load(volume, items, missing).await;
+            read.iter().flat_map(|(_, it)| Head::decode(it)).for_each(|head| self.siblings.want(head.parent));
+            self.siblings.begin();
             waiting.extend(read.into_iter().map(|(dir, outline)| (dir, Some(outline))));
         }
         outlines

@@ -35,9 +35,17 @@ pub struct Followers {
     calls: Semaphore,
     workers: Arc<Workers>,
     demand: Mutex<Demand>,
-    /// By connection: the address, and whether it has the state.
-    connected: Mutex<BTreeMap<u64, (String, bool)>>,
+    /// By connection.
+    connected: Mutex<BTreeMap<u64, Standby>>,
     changed: Signal,
+}
+
+#[derive(Clone, PartialEq)]
+struct Standby {
+    address: String,
+    has_state: bool,
+    /// It has just answered searches for an earlier leader. Any other would take a minute to read what it has in memory.
+    is_warm: bool,
 }
 
 #[derive(Default)]
@@ -105,9 +113,17 @@ impl Followers {
             self.workers.in_role(workers::Role::Locking),
         );
         let searching = self.workers.in_role(workers::Role::Searching);
-        all.sort_by_key(|(address, _)| (!searching.contains(address), locking.contains(address)));
-        all.truncate(wanted);
-        all
+        let is_best = |it: &Standby| it.is_warm && !locking.contains(&it.address);
+        all.sort_by_key(|it| (!is_best(it), !searching.contains(&it.address), locking.contains(&it.address)));
+        // It is chosen before any search comes, or it might be given locks.
+        all.truncate(wanted.max(all.first().is_some_and(is_best).into()));
+        all.into_iter().map(|it| (it.address, it.has_state)).collect()
+    }
+
+    fn has_spare(&self, chosen: &[(String, bool)]) -> bool {
+        let is_spare =
+            |it: &Standby| it.has_state && chosen.iter().all(|(address, _)| *address != it.address);
+        self.connected.lock().values().any(is_spare)
     }
 
     fn note_change(&self) {
@@ -133,9 +149,9 @@ pub fn standby_for(who: Incarnation, chosen: &[(String, bool)]) -> Option<String
 struct Entry<'a>(&'a Followers, u64);
 
 impl Entry<'_> {
-    fn set(&self, address: &str, has_state: bool) {
-        let before = self.0.connected.lock().insert(self.1, (address.into(), has_state));
-        if before.is_none_or(|(_, had_state)| had_state != has_state) {
+    fn set(&self, standby: Standby) {
+        let before = self.0.connected.lock().insert(self.1, standby.clone());
+        if before != Some(standby) {
             self.0.note_change();
         }
     }
@@ -181,14 +197,14 @@ async fn answer_all(
         let pushing = async {
             while let Some(replica) = copy.as_mut().filter(|_| is_chosen) {
                 replica.unsent.extend(replica.batches.next().await);
-                match replica.changes(&searches, followers.chosen(), false) {
+                match replica.changes(&searches, followers, false) {
                     Some(changes) => send(changes),
                     None => copy = None,
                 }
             }
             std::future::pending().await
         };
-        let CatchUp { has_state, searches: count } = tokio::select! {
+        let CatchUp { has_state, searches: count, has_pages_of } = tokio::select! {
             biased;
             question = env.timeout(settings.lease, reader.read()) => question??,
             never = pushing => never,
@@ -197,12 +213,11 @@ async fn answer_all(
         let is_needed = env.now() < followers.demand.lock().is_high_until;
         let update = match copy.take().filter(|_| has_state) {
             None if is_needed && !has_state => Some(Replica::begin(&searches)),
-            Some(mut copy) if is_needed => {
-                copy.changes(&searches, followers.chosen(), true).map(|it| (copy, it))
-            }
+            Some(mut copy) if is_needed => copy.changes(&searches, followers, true).map(|it| (copy, it)),
             _ => None,
         };
-        entry.set(&address, has_state && update.is_some());
+        let is_warm = has_pages_of.is_some_and(|term| term < searches.term);
+        entry.set(Standby { address: address.clone(), has_state: has_state && update.is_some(), is_warm });
         let (kept, update) = update.unzip();
         copy = kept;
         send(update.unwrap_or(Update::Rest));
@@ -230,16 +245,13 @@ impl Replica {
     }
 
     /// `None` if it has fallen too far behind.
-    fn changes(
-        &mut self,
-        searches: &Searches,
-        chosen: Vec<(String, bool)>,
-        is_answer: bool,
-    ) -> Option<Update> {
+    fn changes(&mut self, searches: &Searches, followers: &Followers, is_answer: bool) -> Option<Update> {
         // In this order, since a commit's changes to directories are noted before it is proposed, and that before it is published.
         let published = searches.published.read().journal_end;
         let batches = [std::mem::take(&mut self.unsent), self.batches.drain()?].concat();
         let directories = self.directories.drain()?;
-        Some(Update::Changes(Changes { directories, batches, published, is_answer, chosen }))
+        let chosen = followers.chosen();
+        let has_spare = followers.has_spare(&chosen);
+        Some(Update::Changes(Changes { directories, batches, published, is_answer, chosen, has_spare }))
     }
 }

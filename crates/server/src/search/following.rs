@@ -8,6 +8,8 @@ use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use shoal_disk::recover::HeadStart;
@@ -22,8 +24,8 @@ use tracing::{debug, info};
 
 use super::followers::standby_for;
 use super::freshness::Freshness;
-use super::resident::{self, Resident};
-use super::{Role, SearchThreads, Searches};
+use super::resident::{self, Estate, Resident};
+use super::{Role, SearchThreads, Searches, siblings};
 use crate::duty::Duty;
 use crate::view::{Publisher, Reader};
 
@@ -59,18 +61,24 @@ impl Colleagues {
 
 /// The latest copy. It outlasts the connection, since that is when we may come to lead. Clones share it.
 #[derive(Clone, Default)]
-pub struct Followed(Arc<Mutex<Option<Copy>>>);
+pub struct Followed {
+    latest: Arc<Mutex<Option<Copy>>>,
+    /// We answer searches, and a standby that doesn't has a copy too.
+    is_better_spared: Arc<AtomicBool>,
+    estate: Estate,
+}
 
 /// With the last batch that it holds, and its leader's term.
 type Copy = (Reader, Range<JournalPos>, Term);
 
 impl Followed {
-    pub fn has_copy(&self) -> bool {
-        self.0.try_lock().is_none_or(|copy| copy.is_some())
+    /// Whether we should be among the first to take the lead. A leader has no use for the pages that searches need.
+    pub fn is_fit_to_lead(&self) -> bool {
+        !self.is_better_spared.load(Relaxed) && self.latest.try_lock().is_none_or(|copy| copy.is_some())
     }
 
     pub fn take(&self) -> Option<HeadStart> {
-        let mut latest = self.0.lock();
+        let mut latest = self.latest.lock();
         let (copy, last_batch, term) = latest.take()?;
         let state = copy.read().state.clone();
         Some(HeadStart { state, last_batch, term })
@@ -142,8 +150,9 @@ impl Follower {
     /// Returns when the leader has no use for us.
     async fn follow_if_wanted(&self, reader: &mut FrameReader, outbox: &Outbox) -> io::Result<()> {
         let Self { env, settings, .. } = self;
+        let legacy = || self.followed.estate.lock().upgrade();
         let ask = |has_state, searches| {
-            outbox.queue(&CatchUp { has_state, searches });
+            outbox.queue(&CatchUp { has_state, searches, has_pages_of: legacy().map(|legacy| legacy.term) });
             outbox.write_here();
         };
         let mut hear = async || env.timeout(settings.lease, reader.read_long::<Update>()).await?;
@@ -152,29 +161,42 @@ impl Follower {
             return Ok(());
         };
         let opening = async {
-            let volume = self.observer.reopen(Access::Observer, settings.server_cache_bytes / 2).await?;
+            let volume = match legacy() {
+                Some(legacy) => legacy.volume.open_beside(Access::Observer).await?,
+                None => self.observer.reopen(Access::Observer, settings.server_cache_bytes / 2).await?,
+            };
             let apart = volume.clone();
             let apart =
                 env.start(resident::LANE, async move { apart.open_all_beside(Access::Observer).await });
             futures::try_join!(SearchThreads::open(env, &volume, Access::Observer, settings), apart)
         };
         let (threads, apart) = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
-        let resident = Resident::new(env, settings, apart, state.catalog.last_commit);
+        let heir = (term, self.followed.estate.clone());
+        let resident = Resident::new(env, settings, apart.clone(), state.catalog.last_commit, heir);
         let mut publisher = Publisher::new(*state, last_batch.end, env.now());
         let role = Role::Follower(
             Freshness::new(last_batch.end),
             Colleagues { own_address: self.address.clone(), ..Colleagues::default() },
         );
-        *self.followed.0.lock() = Some((publisher.reader(), last_batch, term));
+        *self.followed.latest.lock() = Some((publisher.reader(), last_batch, term));
         let searches =
             Searches::new(env, settings, term, role, threads, publisher.reader(), directories_after);
         let Role::Follower(freshness, colleagues) = &searches.role else { unreachable!() };
         info!(event = "answering_searches", term = term.0, "answering searches for the leader");
         self.copy.set(Some(searches.clone()));
+        let reader_ahead = searches.clone();
+        let _reading =
+            env.start(resident::LANE, async move { siblings::read_ahead(&reader_ahead, &apart).await });
 
         let hearing = async {
-            while let Update::Changes(Changes { directories, batches, published, is_answer, chosen }) =
-                hear().await?
+            while let Update::Changes(Changes {
+                directories,
+                batches,
+                published,
+                is_answer,
+                chosen,
+                has_spare,
+            }) = hear().await?
             {
                 for (commit, changes) in directories.iter().map(|noted| &**noted) {
                     searches.directories.alter(*commit, changes);
@@ -183,6 +205,7 @@ impl Follower {
                 if colleagues.hear(chosen) {
                     resident.review();
                 }
+                self.followed.is_better_spared.store(has_spare && colleagues.is_chosen(), Relaxed);
                 batches.iter().for_each(|batch| resident.foresee(&batch.records, colleagues.is_chosen()));
                 freshness.hear(batches, published, is_answer);
             }
@@ -191,7 +214,7 @@ impl Follower {
         };
         let applying = freshness.apply_all(|batch| {
             // Nobody may take the copy while it is between two places.
-            let mut latest = self.followed.0.lock();
+            let mut latest = self.followed.latest.lock();
             *latest = None;
             publisher.publish(&batch.records, batch.place.end, env.now()).map_err(io::Error::other)?;
             *latest = Some((publisher.reader(), batch.place.clone(), term));

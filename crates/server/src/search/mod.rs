@@ -13,6 +13,7 @@ mod freshness;
 mod matching;
 mod recent;
 mod resident;
+mod siblings;
 mod snapshot;
 mod upper;
 
@@ -45,6 +46,8 @@ use crate::workers::Workers;
 /// So many searches at once may have us read the main tree, whose pages later ones will want too. The others get only
 /// what is cached, and their nodes read the rest. That bounds what searches of a vast, cold volume cost us.
 const READERS: usize = 16;
+/// A standby has nothing else to do, and a node would take two more round trips.
+const STANDBY_READERS: usize = 128;
 /// The most runs that one answer names. Under a backlog each inode may be in thousands.
 const MAX_RUNS: usize = 128 << 10;
 /// A longer answer is refused. One that no message can hold would cut the connection, and be asked for again.
@@ -91,7 +94,9 @@ impl Searches {
         directories_after: CommitNo,
     ) -> Arc<Self> {
         let (env, settings, (recent, upper)) = (env.clone(), settings.clone(), Default::default());
-        let directories = Directories::new(settings.server_cache_bytes / 4, directories_after);
+        // A standby has room for six million.
+        let share = if let Role::Leader(_) = role { 4 } else { 1 };
+        let directories = Directories::new(settings.server_cache_bytes / share, directories_after);
         Arc::new(Self { env, settings, term, role, threads, published, recent, upper, directories })
     }
 
@@ -120,7 +125,8 @@ impl SearchThreads {
         };
         let count = 2 * crate::workers::threads(settings).div_ceil(3) as usize;
         let volumes = try_join_all((0..count).map(open)).await?;
-        Ok(Self { volumes, turn: AtomicUsize::new(0), readers: Semaphore::new(READERS) })
+        let readers = if let Access::Observer = access { STANDBY_READERS } else { READERS };
+        Ok(Self { volumes, turn: AtomicUsize::new(0), readers: Semaphore::new(readers) })
     }
 
     /// The place of the next thread in [`Lane::Search`].

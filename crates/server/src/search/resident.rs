@@ -11,19 +11,19 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_disk::{Caching, Pin, Volume};
-use shoal_env::{Env, Lane, Signal, Task};
+use shoal_env::{Env, Lane, Mark, Signal, Task};
 use shoal_format::catalog::{Catalog, Segment};
 use shoal_format::page::Page;
 use shoal_format::record::Record;
-use shoal_format::{CommitNo, Extent, Ptr, Settings};
+use shoal_format::{CommitNo, Extent, Ptr, Settings, Term};
 use tokio::sync::Semaphore;
 
 use crate::view::{Published, Reader};
@@ -40,6 +40,10 @@ const GROUPS: usize = 8;
 const GROUP_TIME: Duration = Duration::from_millis(10);
 const GROUP_PAGES: usize = 12;
 const GROUP_DIGESTS: usize = 64;
+/// So many groups of old leaves may wait for a turn. Every search for old files needs inner pages, and few need these.
+const OLD_LEAF_GROUPS: usize = 3;
+/// Long enough to follow a new leader, be chosen by it, and take the pages over.
+const LEGACY_TIME: Duration = Duration::from_secs(30);
 
 /// How much of a tree's leaves is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,8 +76,21 @@ struct Pages {
     inherited: Mutex<Option<Arc<[Pin]>>>,
 }
 
+/// The pages of a [`Resident`] that has gone, for the next. They are known by their checksums, so any leader's trees may use them.
+pub struct Legacy {
+    pub term: Term,
+    /// Its cache has them.
+    pub volume: Volume,
+    _pins: Arc<[Pin]>,
+}
+
+/// Where a legacy is found while it lasts. Clones share it.
+pub type Estate = Arc<Mutex<Weak<Legacy>>>;
+
 pub struct Resident {
     fetcher: Arc<Fetcher>,
+    heir: (Term, Estate),
+    trees: Mutex<BTreeMap<(Ptr, Leaves), Kept>>,
     /// The last commit that has been seen, and the runs and the chunks that are kept.
     logs: Mutex<(CommitNo, [BTreeMap<CommitNo, Kept>; 2])>,
     is_outdated: Mutex<bool>,
@@ -86,14 +103,42 @@ struct Fetcher {
     bytes: u64,
     /// For new trees, and for old ones.
     groups: [Arc<Semaphore>; 2],
+    old_leaves: Arc<Semaphore>,
+}
+
+impl Drop for Resident {
+    fn drop(&mut self) {
+        let pins = bequest(std::mem::take(self.trees.get_mut()).into_values());
+        if !pins.is_empty() {
+            let (Fetcher { env, volume, .. }, (term, estate)) = (&*self.fetcher, &self.heir);
+            let legacy = Arc::new(Legacy { term: *term, volume: volume.clone(), _pins: pins });
+            *estate.lock() = Arc::downgrade(&legacy);
+            let time = env.sleep(LEGACY_TIME);
+            env.detach(Lane::Bulk, async move { drop((time.await, legacy)) });
+        }
+    }
 }
 
 impl Resident {
-    pub fn new(env: &Env, settings: &Settings, volume: Volume, last_commit: CommitNo) -> Self {
+    pub fn new(
+        env: &Env,
+        settings: &Settings,
+        volume: Volume,
+        last_commit: CommitNo,
+        heir: (Term, Estate),
+    ) -> Self {
         let (env, bytes, groups) =
             (env.clone(), 3 * settings.server_cache_bytes, [GROUPS; 2].map(Semaphore::new).map(Arc::new));
         Self {
-            fetcher: Arc::new(Fetcher { env, volume, bytes, groups }),
+            fetcher: Arc::new(Fetcher {
+                env,
+                volume,
+                bytes,
+                groups,
+                old_leaves: Arc::new(Semaphore::new(OLD_LEAF_GROUPS)),
+            }),
+            heir,
+            trees: Mutex::default(),
             logs: Mutex::new((last_commit, Default::default())),
             is_outdated: Mutex::new(true),
             outdated: Signal::default(),
@@ -129,7 +174,6 @@ impl Resident {
     }
 
     pub async fn keep_up(&self, published: &Reader, is_wanted: impl Fn() -> bool) -> Infallible {
-        let mut kept = BTreeMap::new();
         loop {
             self.outdated.when(|| std::mem::take(&mut self.is_outdated.lock())).await;
             let (trees, firsts) = {
@@ -138,8 +182,9 @@ impl Resident {
                 let trees = if is_wanted() { choose(&published, self.fetcher.bytes) } else { Vec::new() };
                 (trees, [main.floor.next(), published.first_chunk().unwrap_or(last_commit.next())])
             };
+            let kept = &mut *self.trees.lock();
             let same = Vec::from_iter(trees.iter().filter_map(|(tree, _)| kept.remove_entry(tree)));
-            let inherited = bequest(std::mem::replace(&mut kept, same.into_iter().collect()).into_values());
+            let inherited = bequest(std::mem::replace(kept, same.into_iter().collect()).into_values());
             for ((root, leaves), age) in trees {
                 let keep = || self.fetcher.keep(root, leaves, age, Some(inherited.clone()));
                 kept.entry((root, leaves)).or_insert_with(keep);
@@ -270,6 +315,12 @@ impl Fetcher {
     async fn pin(&self, ptrs: Vec<Ptr>, leaves: Leaves, age: Age, pins: &Mutex<Vec<Pin>>) {
         let groups = ptrs.chunks(if leaves == Leaves::Digests { GROUP_DIGESTS } else { GROUP_PAGES });
         let groups = Vec::from_iter(groups.map(async |group| {
+            let place = match (age, leaves) {
+                (Age::Old, Leaves::Digests | Leaves::Whole) => {
+                    Some(self.old_leaves.clone().acquire_owned().await)
+                }
+                _ => None,
+            };
             let turn = match age {
                 Age::Unmerged(_) => None,
                 Age::New => Some(self.groups[0].clone().acquire_owned().await),
@@ -277,9 +328,10 @@ impl Fetcher {
             };
             let turn = turn.map(|turn| (turn, self.env.sleep(GROUP_TIME)));
             let read = self.read(group.to_vec(), leaves).await;
+            self.env.marks().add(Mark::PagePinned, if turn.is_some() { read.len() as u64 } else { 0 });
             pins.lock().extend(read);
             if let Some((turn, pause)) = turn {
-                self.env.detach(LANE, async move { drop((pause.await, turn)) });
+                self.env.detach(LANE, async move { drop((pause.await, turn, place)) });
             }
         }));
         stream::iter(groups).buffer_unordered(GROUPS).count().await;

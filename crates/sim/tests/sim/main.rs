@@ -26,6 +26,7 @@ mod helpers;
 mod leases;
 mod listings;
 mod locks;
+mod old_files;
 mod outages;
 mod own_changes;
 mod owners;
