@@ -109,7 +109,7 @@ struct Fetcher {
 impl Drop for Resident {
     fn drop(&mut self) {
         let pins = bequest(std::mem::take(self.trees.get_mut()).into_values());
-        if !pins.is_empty() {
+        if !pins.is_empty() && !std::env::var("NO_LEG").is_ok() {
             let (Fetcher { env, volume, .. }, (term, estate)) = (&*self.fetcher, &self.heir);
             let legacy = Arc::new(Legacy { term: *term, volume: volume.clone(), _pins: pins });
             *estate.lock() = Arc::downgrade(&legacy);

@@ -58,6 +58,7 @@ pub async fn read_ahead(searches: &Searches, volume: &Volume) {
     let reader = || async {
         loop {
             let parent = wanted.until(|| parents.lock().0.pop_front()).await;
+            if std::env::var("NO_SIB").is_ok() { continue; }
             read_children(searches, volume, parent).await;
         }
     };
