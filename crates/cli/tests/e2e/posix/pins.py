@@ -180,13 +180,15 @@ def testers():
 
 
 def a_sweep_during_a_test_for_pins_loses_no_read_and_fails_no_sync():
+    # Looking it up later would let the test for pins time out first.
+    node = pid_of("node-0")
     write(f"{A}/first", bytes(PAGE)), store(mapped(rw(f"{A}/first"), PAGE), 0, b"a"), read(f"{B}/first")
     with paused(*(lines := testers())):
         file, view = pinned(source := HeldReads(), "file", size=2 * PAGE)
         store(mapped(file, 2 * PAGE), PAGE, b"a"), os.fsync(file)
         # The node has let go of both pages by the time that a tester has its job.
         assert select.select(lines.values(), [], [], 60)[0]
-        with paused(pid_of("node-0")):
+        with paused(node):
             eventually(lambda: not is_cached(view))
     os.fsync(file), source.finish(), os.fsync(file)
     same(read(f"{B}/file")[: PAGE + 1], READ.ljust(PAGE, b"o") + b"a")
