@@ -106,7 +106,7 @@ LEAST = dict(
 # These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
 RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
         "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount",
-        "snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole", "rolling-upgrade"}  # fmt: skip
+        "snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole", "rolling-upgrade", "key-revoked"}  # fmt: skip
 
 
 @dataclass
@@ -248,6 +248,8 @@ PROFILES = {
                          seats=(BUSY + ["snapshotter"], ["cells", "mapper", "files", "historian"], QUIET, ["snapshotter", "historian"])),
     "rolling": Profile("processes go to and fro between this release and a next one, and then the volume is upgraded", ("rolling-upgrade",), is_narrow=True, nodes=4, stores=2,
                        drawn=dict(leader_searches_per_s=["0", "500"], leader_locks_per_s=["0", "1G"]), faults=dict(kill=4, terminate=6, kill_at_sync=2, pause=2, cut=1, crash=1)),
+    "keys": Profile("each process has its own key, and those of nodes and servers are revoked", ("key-revoked",), is_narrow=True, nodes=5, servers=4, stores=2,
+                    drawn=dict(leader_searches_per_s=["0", "500"], leader_locks_per_s=["0", "1G"]), faults=FAULTS | dict(revoke=60)),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip
