@@ -183,6 +183,16 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [Syncs on busy nodes, and what didn't help](decisions/syncs-on-busy-nodes.md)
 - [Telling of stamps, and watching them](decisions/telling-and-watching-stamps.md)
 - [Totals ride on commits, and a tree is relabelled while it is in use](decisions/totals-and-quotas.md)
+- [What changed between the builds of 0.1.0](changes-within-0.1.0.md)
+- [A key for each machine](decisions/a-key-for-each-machine.md)
+- [Exports by Ganesha and Samba](decisions/exports.md)
+- [`chattr +i`](decisions/immutable-files.md)
+- [Lingering through bursts, and why a shared file still takes three round trips](decisions/lingering-through-bursts.md)
+- [Parity for pages, in place of twins](decisions/parity-for-pages.md)
+- [Repairing a volume in use](decisions/repair.md)
+- [Searches for old files](decisions/searches-for-old-files.md)
+- [Seeing a read-only mount without a shared lock](decisions/seeing-a-read-only-mount.md)
+- [Syncs and failovers on many stores](decisions/syncs-and-failovers-on-many-stores.md)
 
 ## Measurements
 
@@ -193,6 +203,11 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [Performance](measurements/performance.md)
 - [The main job on separate machines](measurements/separate-machines.md)
 - [Size: the checker, fragments, one huge directory, the last address](measurements/size.md)
+- [Earlier and longer runs of outside suites](measurements/conformance.md)
+- [The main job on Ceph](measurements/ceph.md)
+- [Everyday tools, at format 10](measurements/everyday-tools.md)
+- [Kinds of search, on 100 million files](measurements/kinds-of-search.md)
+- [Python](measurements/python.md)
 
 ## Bugs
 
@@ -564,3 +579,5 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L640: after an outage, a node kept a connection on which it heard but wasn't heard](bugs/L640-hearing-but-not-heard.md)
 - [W630: lent attributes outlasted their lease](bugs/W630-timeouts-that-stand-still.md)
 - [Searches that slowed one another, and then the leader](bugs/searches-that-slowed-one-another.md)
+- [H210 again: a load was refused after `stat` had returned](bugs/H210-a-load-after-stat.md)
+- [A search gave a path that the file never had](bugs/a-path-from-two-moments.md)

@@ -103,8 +103,17 @@ After all these runs the volume had 4.01 billion files and 13.4 billion tags. It
 **The question, written before any machine was started:** do old directories on the standby, grants from one disk and the calmer election bring the day within its limits?
 They aim at the slowest of 36 stores, and at a volume that is three times our disk, so one machine can't say. The cluster is that of the first day.
 
+`c439a9da` without link-time optimisation, which has only the first of those three. The volume was filled to 3.01 billion files in 28 minutes. After 90 s of warming up, 240 mounts ran under `shoal run`.
+**Only the first ten minutes were seen.** We lost the cluster before fetching the report, so its verdict on the answers, and the planned loss of the leader, are unknown. The rate held, with no failover.
+
+| By half minutes | p99, ms |
+|---|---|
+| Search | 191, 77, 86, 89, 83, 103, 199, 108, 94, 85, 91, 79, 81, 70, 81, 64, 64, 76, 62, 68 |
+| Sync | 188, 102, 296, 136, 122, 253, 308, 236, 185, 402, 257, 358, 386, 220, 216, 348, 142, 236, 220, 250 |
+
+So searches kept their limit in 16 half minutes of 20, and syncs in 11. This is one run, on other machines than the first day's.
+
 ## What to try next
 
-- A slow store has the only copy of its pages, so searches need fewer rounds. Keeping old directories on the standby would save one.
-- Keep the searching standby's memory through a failover, and find why standbys take 1.5 s to follow.
+- [Syncs, and standbys that take 1.5 s to follow](../decisions/syncs-and-failovers-on-many-stores.md).
 - Lock servers were never run against `leader_locks_per_s=1G` on the same machines. The gain from 109,000 to 298,000 is of several changes, and of twice the machines.
