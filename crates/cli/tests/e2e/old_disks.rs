@@ -73,7 +73,7 @@ fn a_copy_is_led_only_on_its_own_added_disk_and_another_name_is_no_move() {
     let before = scratch.ok("cksum added/*");
 
     let [(_first_copy, copy), (_added_copy, added_copy)] =
-        ["first-copy", "added-copy"].map(|dir| scratch.store(dir, "64MiB", "--no-tls"));
+        ["first-copy", "added-copy"].map(|dir| scratch.store(dir, "64MiB", "--no-tls --copy drill"));
     let drill = |stores: &str| format!("{stores} --copy drill");
     let mut server = serve(&drill(&copy));
     scratch.refuses(&format!("shoal status {}", flags(&copy)), 1, "shoal claim");

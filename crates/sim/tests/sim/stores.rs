@@ -156,13 +156,24 @@ fn an_old_disk_is_refused_after_a_crash_anywhere_in_a_checkpoint() {
                 node.tag(ino, "round", &round.to_string()).await.unwrap();
                 node.sync().await.unwrap();
             }
-            drained(cluster).await;
-            cluster.world.sleep(5 * SECOND).await;
+            // A leader that stops makes no checkpoint if it has journalled next to nothing since the last.
+            let checkpoints = || cluster.world.count(shoal_env::Mark::CheckpointBegun);
+            for round in 70..73 {
+                let before = checkpoints();
+                node.tag(ino, "round", &round.to_string()).await.unwrap();
+                node.sync().await.unwrap();
+                drained(cluster).await;
+                cluster.world.sleep(5 * SECOND).await;
+                if checkpoints() == before {
+                    break;
+                }
+            }
             let leader = cluster.leader().await;
             leader.strike_later(Some(shoal_env::Mark::CheckpointBegun), sends, Blow::PowerLoss);
             cluster.stop(leader.machine);
             cluster.world.sleep(SECOND).await;
-            assert!(!leader.is_alive() && cluster.restart_all_with(1, old).await);
+            assert!(!leader.is_alive(), "the leader has not stopped, with a crash after {sends} sends");
+            assert!(cluster.restart_all_with(1, old).await, "served, with a crash after {sends} sends");
         });
     }
 }
