@@ -98,3 +98,9 @@ Birth times, the test for older bytes and the record of where a disk was last le
 
 **What it costs.** A drill by hand has one more step, which the refusal spells out. An operator who declares the original's own disk a copy, and then claims it, still gets what they asked for.
 `copy-claims-its-originals-own-disks` now has moved disks, times that were set back, and a later copy of the same name. `ceph-copy-takes-added-image` has undeclared images.
+
+## Copies that are links
+
+Two independent checks lost the original's data through a "copy" that led back to it. `cp -al` and `cp -as` make links to its files, and `cp -a` copies a disk's directory that is itself a symbolic link as that link.
+Our first fix looked only at the directory's entries, and only for `--copy`. So it missed the last case, and a copied `shoal up` directory whose `D/store` leads to another drive, which started with no claim at all.
+Both now refuse any link at or beneath the directory (`cluster/src/links.rs`). A link higher up in `--disk`'s path isn't refused, since that is common and says nothing. A bind mount isn't seen.

@@ -1,7 +1,6 @@
 //! `shoal store`: serves one disk over NBD.
 
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -60,8 +59,11 @@ impl Store {
             return crate::print(&format!("Made a disk of {size} in {}\n", self.disk.display()));
         }
         let config = self.trust.config()?;
-        if config.copy.is_some() && self.disk.is_dir() {
-            self.refuse_shared_files()?;
+        if config.copy.is_some()
+            && self.disk.is_dir()
+            && let Some(link) = shoal_cluster::find_link(&self.disk)?
+        {
+            bail!("{} is a link, and no copy; copy the disk with `cp -aL --sparse=always`", link.display());
         }
         let mut daemon = Daemon::start("store", &self.daemon)?;
         let (env, _) = config.connect(Threads::serving())?;
@@ -94,21 +96,6 @@ impl Store {
             }
             failure.map_or(Ok(()), |failure| Err(failure.into()))
         })
-    }
-
-    /// `cp -l` and `cp -s` make a directory through which a store would write to the original's files.
-    fn refuse_shared_files(&self) -> Result<()> {
-        for entry in self.disk.read_dir()? {
-            let path = entry?.path();
-            let file = path.symlink_metadata()?;
-            if file.is_symlink() || (file.is_file() && file.nlink() > 1) {
-                bail!(
-                    "{} is a link, and no copy; copy the disk with `cp -a --sparse=always`",
-                    path.display()
-                );
-            }
-        }
-        Ok(())
     }
 
     /// With a `size`, makes one if there is none.

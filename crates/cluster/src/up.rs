@@ -197,6 +197,17 @@ impl Cluster {
             "the disks that {} lists are its original's; name their copies with --store",
             dir.display()
         );
+        if has_moved
+            && stores > 0
+            && matches!(kind, None | Some(ClaimKind::Copy(_)))
+            && let Some(link) = crate::find_link(&dir.join("store"))?
+        {
+            bail!(
+                "the cluster may have been copied or moved, and {} is a link. \
+                 If it is the original, give --claim latest. Make a copy with `cp -aL --sparse=always`",
+                link.display()
+            );
+        }
         let outside = if stores > 0 || names_its_own { outside } else { plan.outside.clone() };
         let copy = match kind {
             Some(ClaimKind::Restore) => None,
