@@ -83,6 +83,8 @@ pub enum Mark {
     Tally,
     /// It was given leave to do without asking.
     DirectoryWatched,
+    /// The same, for one change.
+    DirectoryWatchedBriefly,
     /// A listing has gone over to reading views.
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.

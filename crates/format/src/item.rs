@@ -48,6 +48,8 @@ pub struct OwnStamp {
     /// A change is waiting for the answer, and wants no sum.
     pub is_change: bool,
     pub wants_watch: bool,
+    /// This reading is likely to be a kernel's check of permissions, with a change close behind.
+    pub wants_brief_watch: bool,
 }
 
 /// Leave to give a busy directory's times without asking. No other node's change is seen until it has ended.

@@ -322,6 +322,8 @@ pub enum ToNode {
     Watch(Watch),
     /// Answered by [`ToServer::Stamp`].
     WatchEnded(Ticket),
+    /// A [`ToNode::Watch`], and the number of a [`ToNode::WatchEnded`] that the node may put off until its next change.
+    BriefWatch(Watch, u64),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -454,7 +456,7 @@ impl ToNode {
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
-            ToNode::Watch(_) | ToNode::WatchEnded(_) => true,
+            ToNode::Watch(_) | ToNode::WatchEnded(_) | ToNode::BriefWatch(..) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }

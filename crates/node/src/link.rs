@@ -246,6 +246,7 @@ impl State {
             ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
             ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
             ToNode::Watch(watch) => self.begin_watch(watch),
+            ToNode::BriefWatch(watch, number) => self.begin_brief_watch(place, watch, number),
             ToNode::WatchEnded(ticket) => self.end_watch(place, ticket),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),

@@ -35,6 +35,8 @@ pub struct LockServers {
     pub committed: CommitNo,
     /// They hold only on their connection, and until their lock is released or granted again (`locks/stamps.rs`).
     pub watches: BTreeMap<Ino, Watch>,
+    /// For each brief watch whose end is still to be reported, its server's place and its number.
+    pub brief_watches: BTreeMap<Ino, (usize, u64)>,
 }
 
 struct Connection {
@@ -64,11 +66,13 @@ impl LockServers {
         };
         self.map = map;
         self.watches.clear();
+        self.brief_watches.clear();
     }
 
     pub fn end(&mut self) {
         self.connections.clear();
         self.watches.clear();
+        self.brief_watches.clear();
     }
 
     /// Gives back those that are the leader's. The others share a packet with the releases that follow a heartbeat.

@@ -5,7 +5,11 @@
 //! has heard, so no other node can know of the change and get the former times. Any other node asks for the lock again.
 //!
 //! Where other nodes seldom change the directory, we ask for a *watch*, and need no requests while it lasts (`server/locks/watches.rs`).
+//! Elsewhere, if we expect to change it, we ask for a *brief* one, and end that as soon as we have.
 
+use std::time::Duration;
+
+use shoal_env::Lane;
 use shoal_format::item::{OwnStamp, Stamp, Watch};
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
@@ -19,6 +23,9 @@ use crate::rings::Shut;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Txn};
 use crate::{Attr, Node, Result};
+
+/// Ample for a kernel to get from its first check of permissions to the change. Other nodes may be waiting meanwhile.
+const BRIEF_WATCH: Duration = Duration::from_millis(2);
 
 enum Sum {
     Known(Stamp),
@@ -56,6 +63,22 @@ impl State {
             lock.is_stamp_final &= !watch.is_alone;
             self.link.lock_servers.watches.insert(watch.dir, watch);
         }
+    }
+
+    pub fn begin_brief_watch(&mut self, place: usize, watch: Watch, number: u64) {
+        self.begin_watch(watch);
+        self.link.lock_servers.brief_watches.insert(watch.dir, (place, number));
+        let (env, core) = (self.env.clone(), self.core.clone());
+        self.env.detach(Lane::Prompt, async move {
+            env.sleep(BRIEF_WATCH).await;
+            core.upgrade().inspect(|core| core.end_brief_watch(Ticket { ino: watch.dir, number }));
+        });
+    }
+
+    /// We have changed `dir`. Gives the brief watch that has thereby served its purpose.
+    pub fn note_change_of(&mut self, dir: Ino) -> Option<Ticket> {
+        self.locks.streaks.note_change(dir);
+        self.link.lock_servers.brief_watches.get(&dir).map(|&(_, number)| Ticket { ino: dir, number })
     }
 
     pub fn end_watch(&mut self, place: usize, ticket: Ticket) {
@@ -100,8 +123,11 @@ impl State {
             self.locks.streaks.note_visit(dir);
         }
         let wants_watch = self.rings.are_none() && self.locks.streaks.is_quiet(dir);
+        let wants_brief_watch =
+            !is_change && !wants_watch && self.rings.are_none() && self.locks.streaks.bet_on_change(dir);
         let ((stamp, is_final), seen) = (self.settle_stamp(dir), self.link.lock_servers.last_grant(dir));
-        Some(self.link.tally(dir, OwnStamp { stamp, is_final, seen, is_change, wants_watch }, self.env.now()))
+        let own = OwnStamp { stamp, is_final, seen, is_change, wants_watch, wants_brief_watch };
+        Some(self.link.tally(dir, own, self.env.now()))
     }
 }
 
@@ -117,6 +143,18 @@ impl Locks {
 }
 
 impl Core {
+    /// Does nothing if it has ended already.
+    pub(crate) fn end_brief_watch(&self, ticket: Ticket) {
+        let outboxes = self.with(|state| {
+            let watches = &mut state.link.lock_servers.brief_watches;
+            let (place, _) = *watches.get(&ticket.ino).filter(|(_, number)| *number == ticket.number)?;
+            watches.remove(&ticket.ino);
+            state.end_watch(place, ticket);
+            Some(state.link.lock_servers.outboxes())
+        });
+        outboxes.inspect(|outboxes| outboxes.write_here());
+    }
+
     async fn await_tally(&self, answer: Answer) -> Option<Reply> {
         self.with(|state| state.link.lock_servers.outboxes()).write_here();
         answer.await.ok()

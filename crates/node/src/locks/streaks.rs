@@ -1,4 +1,4 @@
-//! Which busy directories other nodes have lately left alone (`stamps`). No answer depends on it.
+//! Which busy directories other nodes have lately left alone, and which we are about to change (`stamps`). No answer depends on it.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,8 @@ const QUIET: u32 = 4;
 const BEST_SCORE: u32 = 32;
 /// After so many changes with none by another node between them, we take the directory for ourselves.
 const ALONE: u64 = 4;
+/// After a change, so many requests for the times are taken to lead up to another.
+const BETS: u8 = 3;
 const MAX_STREAKS: usize = 4096;
 
 #[derive(Default)]
@@ -22,6 +24,7 @@ struct Streak {
     /// Each reading adds one, and news of another's change halves it.
     score: u32,
     has_asked_for_name: bool,
+    bets_left: u8,
 }
 
 impl Streaks {
@@ -43,6 +46,16 @@ impl Streaks {
         self.0.entry(dir).and_modify(|streak| streak.has_asked_for_name = true);
     }
 
+    pub fn note_change(&mut self, dir: Ino) {
+        self.0.entry(dir).and_modify(|streak| streak.bets_left = BETS);
+    }
+
+    /// Whether a change is likely to follow this request for the times.
+    pub fn bet_on_change(&mut self, dir: Ino) -> bool {
+        let streak = self.0.get_mut(&dir).filter(|streak| streak.bets_left > 0);
+        streak.map(|streak| streak.bets_left -= 1).is_some()
+    }
+
     pub fn is_quiet(&self, dir: Ino) -> bool {
         self.0.get(&dir).is_some_and(|streak| streak.score >= QUIET)
     }
@@ -52,7 +65,7 @@ impl Streaks {
     pub fn note_reading(&mut self, dir: Ino, all: u64, own: u64) -> bool {
         let (streak, others) = (self.of(dir), all.saturating_sub(own));
         if streak.others != others || own < streak.own {
-            *streak = Streak { others, own, score: streak.score / 2, has_asked_for_name: false };
+            *streak = Streak { others, own, score: streak.score / 2, has_asked_for_name: false, ..*streak };
             return false;
         }
         streak.score = BEST_SCORE.min(streak.score + 1);

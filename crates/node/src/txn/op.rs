@@ -14,7 +14,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use shoal_env::Instant;
 use shoal_format::key::range;
-use shoal_format::lock::Need;
+use shoal_format::lock::{Intent, Need};
 use shoal_format::status::FileSector;
 use shoal_format::wire::Reply;
 use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
@@ -133,7 +133,7 @@ impl Core {
         let mut op = Op::new(self, pages_of);
         op.among = among;
         let mut chores_turn = None;
-        let (output, untold) = loop {
+        let (output, untold, watched) = loop {
             let (wait, outboxes) = {
                 let state = &mut *Shut::new(self.state.lock());
                 op.untold.take().inspect(|untold| state.end_waiting(*untold));
@@ -142,14 +142,19 @@ impl Core {
                     Ok(output) => {
                         let untold = txn.used.iter().filter(|(keys, intent)| txn.must_tell(keys, *intent));
                         let untold = Vec::from_iter(untold.map(|(keys, _)| keys.start.ino));
+                        let changed =
+                            txn.used.iter().filter(|(_, to)| *to == Intent::Stamp && effect != Effect::Reads);
+                        let watched = Vec::from_iter(
+                            changed.filter_map(|(keys, _)| txn.state.note_change_of(keys.start.ino)),
+                        );
                         if untold.is_empty() {
-                            return Ok(output);
+                            break (output, untold, watched);
                         }
                         let used = std::mem::take(&mut txn.used);
                         drop(txn);
                         let id = *op.id.get_or_insert_with(|| state.locks.new_op());
                         state.pin(id, used);
-                        break (output, untold);
+                        break (output, untold, watched);
                     }
                     Err(Stop::Failed(error)) => return Err(error),
                     Err(Stop::Missed(miss)) => {
@@ -177,6 +182,9 @@ impl Core {
         for dir in untold {
             Box::pin(self.tell_of_change(dir)).await;
         }
+        // While it pins the directory, our stamp can't be final.
+        drop(op);
+        watched.into_iter().for_each(|ticket| self.end_brief_watch(ticket));
         Ok(output)
     }
 }

@@ -80,8 +80,8 @@ pub enum Request {
     /// Once the keys are granted, if they had to be.
     Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
     Walk(Walk),
-    /// Once the directory's writers have answered.
-    Tally(Ino, oneshot::Receiver<u64>),
+    /// Once the directory's writers have answered. It says whether a brief watch is wanted.
+    Tally(Ino, oneshot::Receiver<u64>, bool),
     /// Once its watchers have stopped: a change to take in, or else a request that is to be made again.
     AfterWatchers(Stopped, Option<Box<(Ino, OwnStamp)>>),
     Answer(Box<Reply>),
@@ -162,8 +162,12 @@ impl Locks {
                     change.map(|it| self.take_tally(holder, it.0, OwnStamp { is_final: false, ..it.1 }));
                 if let Some(Request::Answer(reply)) = taken.transpose()? { *reply } else { Reply::Busy }
             }
-            Request::Tally(dir, answered) => {
-                Box::pin(self.add_stamps(dir, answered)).await.map_or(Reply::Busy, Reply::Stamps)
+            Request::Tally(dir, answered, wants_brief_watch) => {
+                let sum = Box::pin(self.add_stamps(dir, answered)).await;
+                if wants_brief_watch && sum.is_some() {
+                    self.with(|state| self.offer_brief_watch(state, holder, dir));
+                }
+                sum.map_or(Reply::Busy, Reply::Stamps)
             }
             Request::Look(keys, granted) => {
                 let mode = match granted {

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::item::{OwnStamp, Stamp, Watch};
 use shoal_format::key::range;
 use shoal_format::lock::Mode;
@@ -52,6 +52,13 @@ struct Writer {
     is_asked: bool,
 }
 
+impl Writer {
+    /// What an only watcher says unasked may cross the news of its watch, and so ends nothing.
+    fn only_watcher(now: u64, is_asked: bool) -> Self {
+        Self { heard: now, granted: now, serial: u64::MAX, is_asked }
+    }
+}
+
 impl Tallies {
     pub fn tick(&mut self) -> u64 {
         self.clock += 1;
@@ -84,7 +91,8 @@ impl Tallies {
     }
 
     pub fn awaited(&self) -> BTreeSet<Holder> {
-        let writers = self.by_dir.values().flat_map(|tally| &tally.writers);
+        let writers =
+            self.by_dir.values().filter(|tally| !tally.readers.is_empty()).flat_map(|tally| &tally.writers);
         writers
             .filter(|(_, writer)| writer.is_asked)
             .map(|(holder, _)| *holder)
@@ -94,6 +102,21 @@ impl Tallies {
 }
 
 impl Tally {
+    /// Whether `sum` lacks no change that has returned.
+    fn is_whole(&self) -> bool {
+        self.writers.is_empty() && self.unread.is_empty()
+    }
+
+    /// For the node whose stamp is at `key`.
+    fn watch(&self, key: &Key, is_alone: bool) -> Watch {
+        Watch {
+            dir: key.ino,
+            sum: self.sum,
+            own: self.stamps.get(key).copied().unwrap_or_default(),
+            is_alone,
+        }
+    }
+
     fn take_in(&mut self, key: Key, stamp: Stamp) {
         let known = self.stamps.entry(key).or_default();
         if known.changes < stamp.changes {
@@ -111,6 +134,19 @@ impl Tally {
 }
 
 impl State {
+    /// `None` if it gets none.
+    fn give_brief_watch(&mut self, holder: Holder, dir: Ino, time: Instant) -> Option<()> {
+        let key = Key::stamp(dir, self.connection(holder).ok()?.slot);
+        let (now, ticket) = (self.tallies.tick(), Ticket { ino: dir, number: self.tallies.tick() });
+        let holds = !self.table.is_recovering() && self.table.has_jointly(holder, dir);
+        let tally = self.tallies.by_dir.get_mut(&dir).filter(|tally| holds && tally.is_whole())?;
+        self.tallies.watches.begin_briefly(holder, ticket, time).then_some(())?;
+        tally.writers.insert(holder, Writer::only_watcher(now, true));
+        let watch = tally.watch(&key, true);
+        self.send(holder, ToNode::BriefWatch(watch, ticket.number));
+        Some(())
+    }
+
     /// Wakes the readers that every writer has answered, and asks the writers that the rest need.
     fn advance_tally(&mut self, dir: Ino) {
         let ticket = Ticket { ino: dir, number: self.tallies.tick() };
@@ -173,7 +209,7 @@ impl Locks {
             } else if own.is_change {
                 tally.hear(&key, own.stamp, now);
             }
-            let is_whole = tally.writers.is_empty() && tally.unread.is_empty();
+            let is_whole = tally.is_whole();
             let request = if own.is_change {
                 answer(Reply::Done)
             } else if is_whole {
@@ -181,19 +217,26 @@ impl Locks {
             } else {
                 let (wake, woken) = oneshot::channel();
                 tally.readers.insert(now, wake);
-                Ok(Request::Tally(dir, woken))
+                Ok(Request::Tally(dir, woken, own.wants_brief_watch))
             };
             if is_whole && own.wants_watch && tallies.watches.begin(holder, dir, self.env.now()) {
                 self.env.mark(Mark::DirectoryWatched);
-                // Any other watchers have just stopped. What this one says unasked may cross the news, and so ends nothing.
-                let writer = Writer { heard: now, granted: now, serial: u64::MAX, is_asked: false };
-                tally.writers.extend(own.is_change.then_some((holder, writer)));
-                let (sum, known) = (tally.sum, tally.stamps.get(&key).copied().unwrap_or_default());
-                state.send(holder, ToNode::Watch(Watch { dir, sum, own: known, is_alone: own.is_change }));
+                // Any other watchers have just stopped.
+                tally.writers.extend(own.is_change.then_some((holder, Writer::only_watcher(now, false))));
+                let watch = tally.watch(&key, own.is_change);
+                state.send(holder, ToNode::Watch(watch));
+            } else if own.wants_brief_watch {
+                self.offer_brief_watch(state, holder, dir);
             }
             state.advance_tally(dir);
             request
         })
+    }
+
+    pub(super) fn offer_brief_watch(&self, state: &mut State, holder: Holder, dir: Ino) {
+        if state.give_brief_watch(holder, dir, self.env.now()).is_some() {
+            self.env.mark(Mark::DirectoryWatchedBriefly);
+        }
     }
 
     pub(super) fn take_stamp(
@@ -205,7 +248,9 @@ impl Locks {
     ) -> Result<(), Disconnected> {
         self.with(|state| {
             let (key, now) = (Key::stamp(dir, state.connection(holder)?.slot), state.tallies.tick());
-            state.tallies.watches.note_answer(holder, Ticket { ino: dir, number: asked });
+            let readers = state.tallies.by_dir.get(&dir).map_or(0, |tally| tally.readers.len());
+            let ticket = Ticket { ino: dir, number: asked };
+            state.tallies.watches.note_answer(holder, ticket, readers, self.env.now());
             let tally =
                 state.tallies.by_dir.get_mut(&dir).filter(|tally| (tally.began..now).contains(&asked));
             if let Some(tally) = tally

@@ -3,6 +3,10 @@
 //! While a directory has a *watcher*, every other holder's stamp is final, and is so in each new grant too. Whoever then tells
 //! of a change, or asks to make one, waits until the watchers have been heard to stop. A node stops by itself when it loses
 //! its connection or the lock, so none of this outlives a server.
+//!
+//! A *brief* watch is for one change, and the kernel's checks of permission before it: one round trip where there were three.
+//! Its node is the only watcher, and is told to stop in the same message. All others wait for it meanwhile, so a directory
+//! at which many did gets none for a while.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +22,9 @@ use super::{Disconnected, Holder, Locks, State};
 
 /// Time for a node that has had the watchers stopped to ask for its lock again.
 const REST: Duration = Duration::from_millis(250);
+/// A brief watch saves two round trips, and costs half of one for each request that waits for it.
+const TOO_MANY_WAITING: usize = 4;
+const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Watches(BTreeMap<Ino, Watched>);
@@ -32,6 +39,9 @@ struct Watched {
     /// Shared with each [`Stopped`].
     changes: Arc<()>,
     rests_until: Instant,
+    /// When the brief watch that is among `stopping` began.
+    brief_since: Option<Instant>,
+    crowded_until: Instant,
 }
 
 pub struct Stopped {
@@ -52,6 +62,7 @@ impl Watched {
         self.stopping.retain(is_kept);
         if self.stopping.is_empty() {
             self.waiting.clear();
+            self.brief_since = None;
         }
     }
 
@@ -76,9 +87,26 @@ impl Watches {
         may
     }
 
-    pub fn note_answer(&mut self, holder: Holder, ticket: Ticket) {
-        let is_unanswered = |other: &Holder, asked: &mut u64| (*other, *asked) != (holder, ticket.number);
-        self.0.entry(ticket.ino).and_modify(|watched| watched.keep_stopping(is_unanswered));
+    /// False unless `holder` would be alone, and in few others' way.
+    pub fn begin_briefly(&mut self, holder: Holder, ticket: Ticket, now: Instant) -> bool {
+        let watched = self.0.entry(ticket.ino).or_default();
+        let may = watched.watchers.is_empty() && !watched.is_in_demand(now) && watched.crowded_until <= now;
+        if may {
+            watched.stopping.insert(holder, ticket.number);
+            watched.brief_since = Some(now);
+        }
+        may
+    }
+
+    /// So many `readers` have been waiting for it.
+    pub fn note_answer(&mut self, holder: Holder, ticket: Ticket, readers: usize, now: Instant) {
+        let is_asked = |watched: &&mut Watched| watched.stopping.get(&holder) == Some(&ticket.number);
+        let Some(watched) = self.0.get_mut(&ticket.ino).filter(is_asked) else { return };
+        let waiting = readers + watched.waiting.len();
+        if let Some(since) = watched.brief_since.filter(|_| waiting >= TOO_MANY_WAITING) {
+            watched.crowded_until = now + LONGEST_CROWDED.min((now - since).saturating_mul(waiting as u32));
+        }
+        watched.keep_stopping(|other, _| *other != holder);
     }
 
     /// These have lost their connections or their leases.
@@ -93,12 +121,15 @@ impl Watches {
     pub fn tidy(&mut self, holds: impl Fn(Holder, Ino) -> bool, now: Instant) {
         self.0.retain(|dir, watched| {
             watched.watchers.retain(|holder| holds(*holder, *dir));
-            !watched.watchers.is_empty() || watched.is_in_demand(now)
+            !watched.watchers.is_empty() || watched.is_in_demand(now) || now < watched.crowded_until
         });
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = Holder> {
-        self.0.values().flat_map(|watched| watched.stopping.keys().copied())
+        self.0
+            .values()
+            .filter(|watched| !watched.waiting.is_empty())
+            .flat_map(|watched| watched.stopping.keys().copied())
     }
 }
 

@@ -54,7 +54,7 @@ fn no_name_is_made_twice_through_a_failover_and_a_fence() {
 }
 
 /// Six nodes make a directory each in `dir`, one after another.
-async fn take_turns(cluster: &Cluster, nodes: &[Client], dir: Ino, round: u64) {
+pub async fn take_turns(cluster: &Cluster, nodes: &[Client], dir: Ino, round: u64) {
     for (me, node) in nodes.iter().enumerate() {
         let name = hashed(round * 8 + me as u64 + 1);
         node.call(Op::Lookup((Ino::ROOT, "drop".into()))).await.unwrap();

@@ -5,6 +5,7 @@
 
 mod absences;
 mod backlog;
+mod brief_watches;
 mod bulk;
 mod changes;
 mod checkpoints;
