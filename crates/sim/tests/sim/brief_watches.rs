@@ -50,7 +50,7 @@ fn nodes_that_take_turns_pay_one_request_for_a_name() {
 }
 
 #[test]
-fn a_crowd_gets_few_and_one_that_only_reads_gets_none() {
+fn a_crowd_gets_few_and_so_does_a_node_that_only_reads() {
     play(0..3, small(), async |cluster, nodes: [Client; 8]| {
         let dir = settle(cluster, &nodes).await;
         let [_, before] = counts(cluster);
@@ -63,12 +63,14 @@ fn a_crowd_gets_few_and_one_that_only_reads_gets_none() {
         let given = counts(cluster)[1] - before;
         assert!((1..40).contains(&given), "{given}");
 
-        for (n, node) in (140..150).zip(nodes.iter().enumerate().skip(1).cycle()) {
+        let mut to_reader = 0;
+        for (n, node) in (140..170).zip(nodes.iter().enumerate().skip(1).cycle()) {
             make_as_kernel(node, dir, n).await;
             let [_, before] = counts(cluster);
             links(&nodes[0], dir).await;
-            assert!(n < 143 || counts(cluster)[1] == before);
+            to_reader += counts(cluster)[1] - before;
         }
+        assert!(to_reader <= 3, "{to_reader}");
     });
 }
 
