@@ -49,7 +49,8 @@ pub(super) struct Open {
     pub outbox: Outbox,
     pub slot: Slot,
     /// The requests that are part of a look, which is told their mode if there is anything to read.
-    pub looks: BTreeMap<u64, oneshot::Sender<Option<Mode>>>,
+    /// Each is under its number and its first key, since a walk may have several at once.
+    pub looks: BTreeMap<(u64, Key), oneshot::Sender<Option<Mode>>>,
 }
 
 /// A task that has something to do. Waking one on another thread takes a system call, which is as long as all

@@ -60,10 +60,10 @@ impl Locks {
 
     /// Grants `need` as part of a look, if that is in nobody's way, and gives its mode.
     fn offer(&self, holder: Holder, id: u64, need: Need) -> Option<Mode> {
-        let (granted, mut mode) = oneshot::channel();
+        let (first, (granted, mut mode)) = (need.range.start.clone(), oneshot::channel());
         self.with(|state| {
             if state.connection(holder).is_ok() && state.table.offer(holder, id, need) {
-                state.connection(holder).ok()?.looks.insert(id, granted);
+                state.connection(holder).ok()?.looks.insert((id, first), granted);
             }
             Some(())
         });

@@ -202,7 +202,10 @@ impl Locks {
         }
         let now = self.env.now();
         self.with(|state| {
-            state.connection(holder)?.looks.extend(looked.map(|looked| (id, looked)));
+            state
+                .connection(holder)?
+                .looks
+                .extend(looked.map(|looked| ((id, needs[0].range.start.clone()), looked)));
             state.table.acquire(holder, id, needs, now);
             Ok(())
         })
@@ -375,7 +378,13 @@ impl Locks {
         let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
         let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
         let Ok(connection) = state.connection(to) else { return };
-        let (slot, is_looked) = (connection.slot, connection.looks.contains_key(&id));
+        let look = ranges.first().and_then(|Granted { range, .. }| {
+            connection
+                .looks
+                .extract_if((id, range.start.clone())..(id, range.end.clone()), |_, _| true)
+                .next()
+        });
+        let (slot, is_looked) = (connection.slot, look.is_some());
         // This is most of a grant's cost, and needs no mutex.
         connection.outbox.draft(move |told| {
             for Granted { range, mode, runs, leaves, .. } in
@@ -393,8 +402,8 @@ impl Locks {
             main.trim(told);
             ToNode::Grant(Grant { id, serial, ranges, fresh, main, upto })
         });
-        let wakeup = match connection.looks.remove(&id) {
-            Some(look) => Wakeup::Look(look, unread),
+        let wakeup = match look {
+            Some((_, look)) => Wakeup::Look(look, unread),
             None => Wakeup::Writer(connection.outbox.clone()),
         };
         state.wakeups.push(wakeup);

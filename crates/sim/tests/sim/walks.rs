@@ -207,6 +207,30 @@ fn a_path_that_is_locked_for_a_kernel_shows_what_is_not_committed() {
 }
 
 #[test]
+fn a_paths_recalls_are_under_way_together_and_a_deletion_recalls_its_name_once() {
+    for aim in [Aim::Read, Aim::Remove] {
+        let mut shape = small();
+        shape.settings.lock_idle_time = LONG;
+        play(0..2, shape, async |cluster, [maker, mounted]| {
+            let a = maker.create(Ino::ROOT, "a", FileType::Directory).await.unwrap();
+            let file = maker.create(a, "file", FileType::Regular).await.unwrap();
+            maker.sync().await.unwrap();
+            maker.tag(file, "a", "x").await.unwrap();
+            let before = counts(cluster);
+            maker.process.strike(Blow::Pause(SECOND / 2));
+            let meanwhile = async {
+                cluster.world.sleep(SECOND / 4).await;
+                // Two directories, their names, and the file.
+                assert_eq!(cost(cluster, before), [1, 0, 5]);
+            };
+            futures::join!(mounted.node.lock_path(Ino::ROOT, b"a/file", aim, 0), meanwhile);
+            assert_eq!(look_up(&mounted, "a/file").await, Ok(file));
+            assert_eq!(cost(cluster, before), [1, 3, 5]);
+        });
+    }
+}
+
+#[test]
 fn a_user_takes_no_lock_from_others_that_its_call_could_not() {
     let mut shape = small();
     shape.settings.lock_idle_time = LONG;

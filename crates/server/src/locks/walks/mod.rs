@@ -13,6 +13,7 @@
 
 mod whole;
 
+use parking_lot::Mutex;
 use shoal_env::Mark;
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
@@ -33,6 +34,11 @@ struct Walker<'a> {
     locks: &'a Locks,
     holder: Holder,
     id: u64,
+    haul: Mutex<Haul>,
+}
+
+#[derive(Default)]
+struct Haul {
     /// The items under the locks that it has granted, or that the node had.
     found: Vec<Found>,
     unread: Option<LeafRef>,
@@ -41,24 +47,18 @@ struct Walker<'a> {
 impl Locks {
     /// It stops short at anything unusual, which the node then meets for itself.
     pub async fn walk(&self, holder: Holder, id: u64, walk: Walk) -> Result<Walked, Disconnected> {
-        let mut walker = Walker { locks: self, holder, id, found: Vec::new(), unread: None };
+        let walker = Walker { locks: self, holder, id, haul: Mutex::default() };
         if let Some(user) = walk.for_user {
             self.env.mark(Mark::PathLocked);
-            let handed_on = walker.lock_path(&walk, user).await?;
+            let handed_on = walker.lock_path(&walk, user, vec![walk.from]).await?;
             let (steps, at) = handed_on.unwrap_or((0, walk.from));
-            return Ok(Walked {
-                steps,
-                at,
-                goes_on: handed_on.is_some(),
-                found: walker.found,
-                unread: walker.unread,
-            });
+            return Ok(walker.end(steps, at, handed_on.is_some()));
         }
         self.env.mark(Mark::Walk);
         let (mut steps, mut at) = (0, walk.from);
         for name in &walk.names {
             if !self.grants(at) {
-                return Ok(Walked { steps, at, goes_on: true, found: walker.found, unread: walker.unread });
+                return Ok(walker.end(steps, at, true));
             }
             let aim = if steps + 1 == walk.names.len() { walk.aim } else { Aim::Pass };
             let key = Key::entry(at, name);
@@ -81,7 +81,7 @@ impl Locks {
             }
             (steps, at) = (steps + 1, entry.ino);
         }
-        Ok(Walked { steps, at, goes_on: false, found: walker.found, unread: walker.unread })
+        Ok(walker.end(steps, at, false))
     }
 }
 
@@ -90,8 +90,13 @@ fn exactly(range: KeyRange, intent: Intent) -> Need {
 }
 
 impl Walker<'_> {
+    fn end(self, steps: usize, at: Ino, goes_on: bool) -> Walked {
+        let Haul { found, unread } = self.haul.into_inner();
+        Walked { steps, at, goes_on, found, unread }
+    }
+
     /// What a name leads to. `None` if it doesn't exist, or if the node itself may have changed it.
-    async fn follow(&mut self, name: Key) -> Result<Option<Entry>, Disconnected> {
+    async fn follow(&self, name: Key) -> Result<Option<Entry>, Disconnected> {
         let keys = name.only();
         let (is_settled, is_own) = self.locks.with_holder(self.holder, |state| {
             let is_settled = state.table.is_settled(&keys);
@@ -115,11 +120,7 @@ impl Walker<'_> {
         Ok(self.entry_in(self.locks.read(keys, Mode::Shared).await.as_ref()))
     }
 
-    async fn lock_file(
-        &mut self,
-        Entry { ino, file_type }: Entry,
-        intent: Intent,
-    ) -> Result<(), Disconnected> {
+    async fn lock_file(&self, Entry { ino, file_type }: Entry, intent: Intent) -> Result<(), Disconnected> {
         if !self.locks.grants(ino) {
             return Ok(());
         }
@@ -128,17 +129,20 @@ impl Walker<'_> {
         let need = Need { range: range::body(ino), intent, wish };
         let (_, mode) = self.acquire([need]).await?;
         // Many paths lead to a directory, so its leaf is worth having here.
-        if mode.is_some() && file_type != FileType::Directory {
-            self.unread = self.locks.cold_leaf(&range::body(ino)).await;
-        }
-        if self.unread.is_none() {
-            self.found.extend(self.read_body(ino, mode).await);
+        if mode.is_some()
+            && file_type != FileType::Directory
+            && let Some(leaf) = self.locks.cold_leaf(&range::body(ino)).await
+        {
+            self.haul.lock().unread = Some(leaf);
+        } else {
+            let found = self.read_body(ino, mode).await;
+            self.haul.lock().found.extend(found);
         }
         Ok(())
     }
 
     /// Locks a name and its directory with one grant, and gives what the name leads to.
-    async fn lock_name(&mut self, name: Key, intents: [Intent; 2]) -> Result<Option<Entry>, Disconnected> {
+    async fn lock_name(&self, name: Key, intents: [Intent; 2]) -> Result<Option<Entry>, Disconnected> {
         let of_dir = exactly(range::body(name.ino), intents[0]);
         let of_name = exactly(name.only(), intents[1]);
         let ([lacks_dir, lacks_name], first_mode) = self.acquire([of_dir, of_name]).await?;
@@ -150,7 +154,7 @@ impl Walker<'_> {
         let (dir, name) =
             futures::join!(self.read_body(name.ino, dir_mode), self.locks.read(name.only(), Mode::Shared));
         let entry = self.entry_in(name.as_ref());
-        self.found.extend(dir.into_iter().chain(name));
+        self.haul.lock().found.extend(dir.into_iter().chain(name));
         Ok(entry)
     }
 
@@ -171,9 +175,10 @@ impl Walker<'_> {
             let lacks =
                 needs.each_ref().map(|need| !state.table.serves(holder, &need.range.start, need.intent));
             let lacking = needs.into_iter().zip(lacks).filter_map(|(need, lacks)| lacks.then_some(need));
-            if lacks.contains(&true) {
-                state.connection(holder)?.looks.insert(self.id, granted);
-                state.table.acquire(holder, self.id, lacking.collect(), now);
+            let lacking = Vec::from_iter(lacking);
+            if let Some(first) = lacking.first() {
+                state.connection(holder)?.looks.insert((self.id, first.range.start.clone()), granted);
+                state.table.acquire(holder, self.id, lacking, now);
             }
             Ok(lacks)
         })?;
