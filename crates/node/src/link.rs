@@ -350,7 +350,8 @@ impl State {
                     (None, Vec::new(), Vec::from_iter(named.map(range::body)))
                 }
             },
-            Some(Pending { message: ToServer::Walk { .. }, .. }) => {
+            Some(Pending { message: ToServer::Walk { walk, .. }, .. }) => {
+                self.locks.note_step(walk, &grant.ranges);
                 let firsts = grant.ranges.iter().map(|granted| &granted.range.start);
                 let read =
                     firsts.map(|key| if key.kind == Kind::Entry { key.only() } else { range::body(key.ino) });

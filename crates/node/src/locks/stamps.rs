@@ -12,8 +12,8 @@ use std::time::Duration;
 use shoal_env::Lane;
 use shoal_format::item::{OwnStamp, Stamp, Watch};
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode};
-use shoal_format::wire::{Reply, Ticket, ToServer};
+use shoal_format::lock::{Granted, Intent, Mode};
+use shoal_format::wire::{Reply, Ticket, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use super::{Lock, Locks};
@@ -134,6 +134,19 @@ impl State {
 impl Locks {
     fn joint(&mut self, dir: Ino) -> Option<&mut Lock> {
         self.held.get_mut(&Key::inode(dir)).filter(|lock| lock.mode == Mode::Joint)
+    }
+
+    /// Notes whether this grant for a kernel's path has the name that the call is to change, in a busy directory.
+    pub fn note_step(&mut self, walk: &Walk, granted: &[Granted]) {
+        if let Some(Granted { range: KeyRange { start: name, .. }, mode: Mode::Exclusive, .. }) =
+            granted.last()
+            && walk.for_user.is_some()
+            && walk.aim.changes_name()
+            && walk.names.last().is_some_and(|last| *name == Key::entry(name.ino, last))
+            && (granted[0].mode == Mode::Joint || self.is_busy(name.ino))
+        {
+            self.streaks.expect_change(name.ino);
+        }
     }
 
     /// Whether a change of `dir` needs no new grant, but must be told of.

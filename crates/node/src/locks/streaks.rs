@@ -50,6 +50,10 @@ impl Streaks {
         self.0.entry(dir).and_modify(|streak| streak.bets_left = BETS);
     }
 
+    pub fn expect_change(&mut self, dir: Ino) {
+        self.of(dir).bets_left = BETS;
+    }
+
     /// Whether a change is likely to follow this request for the times.
     pub fn bet_on_change(&mut self, dir: Ino) -> bool {
         let streak = self.0.get_mut(&dir).filter(|streak| streak.bets_left > 0);

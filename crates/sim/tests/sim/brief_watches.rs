@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use shoal_env::Mark;
+use shoal_node::Aim;
 
 use super::crowds::take_turns;
 use super::*;
@@ -46,6 +47,17 @@ fn nodes_that_take_turns_pay_one_request_for_a_name() {
             assert_eq!(make_as_kernel(node, dir, 110 + n).await, first + n);
         }
         assert_eq!(counts(cluster), before.map(|count| count + 30));
+    });
+}
+
+#[test]
+fn a_first_change_gets_one_too_if_its_path_gave_it_away() {
+    play(0..2, small(), async |cluster, [visitor, nodes @ ..]: [Client; 7]| {
+        let dir = settle(cluster, &nodes).await;
+        let before = counts(cluster);
+        visitor.node.lock_path(Ino::ROOT, b"drop/9-series-1", Aim::Add, 0).await;
+        make_as_kernel((9, &visitor), dir, 1).await;
+        assert_eq!(counts(cluster)[1], before[1] + 1);
     });
 }
 
