@@ -31,7 +31,7 @@ It costs more spinning on a machine that is half idle.
 
 ## A shared file
 
-Its round trips are two `GETATTR`s and [the telling of its change](telling-and-watching-stamps.md). These were weighed on paper, and none was built.
+Its round trips are two `GETATTR`s and [the telling of its change](telling-and-watching-stamps.md). These were weighed on paper, and none was built. The fourth [was later](brief-watches.md).
 
 | | Round trips | Why not |
 |---|---|---|
