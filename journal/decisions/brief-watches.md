@@ -49,3 +49,8 @@ Brief watches alone with 240 mounts made 6,148, 15,362 and 20,488 against 9,439,
 - **The gain shrinks as directories get hotter.** Here three shared files in four got a brief watch. At 400,000 files a second the eight hottest directories, with half the shared files, should get hardly any. We reckon on 2.3 round trips there, which wouldn't reach the target. It wasn't run on separate machines.
 - **A change of an old file is one request, but three to five round trips.** The server reads the leaves of the names in turn, the node reads the file's, and each busy directory on the way needs a tally. The last two could overlap, which wasn't built.
 - **A node that goes silent during a brief watch holds up that directory for a lease.** A mount that had told of its change held up nobody there.
+
+## Planted bugs
+
+`sim/brief_watches.rs` caught each of these: changes don't wait for a brief watcher; readers don't; one is given beside other watchers, or while a writer is unheard; the node goes on watching after it has answered;
+a crowd gets as many as it asks for. `sim/walks.rs` notices recalls that are made in series.
