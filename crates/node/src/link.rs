@@ -246,6 +246,7 @@ impl State {
             ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
             ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
             ToNode::Watch(watch) => self.begin_watch(watch),
+            ToNode::BriefWatch(watch, number) => self.begin_brief_watch(place, watch, number),
             ToNode::WatchEnded(ticket) => self.end_watch(place, ticket),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
@@ -349,7 +350,8 @@ impl State {
                     (None, Vec::new(), Vec::from_iter(named.map(range::body)))
                 }
             },
-            Some(Pending { message: ToServer::Walk { .. }, .. }) => {
+            Some(Pending { message: ToServer::Walk { walk, .. }, .. }) => {
+                self.locks.note_step(walk, &grant.ranges);
                 let firsts = grant.ranges.iter().map(|granted| &granted.range.start);
                 let read =
                     firsts.map(|key| if key.kind == Kind::Entry { key.only() } else { range::body(key.ino) });
