@@ -359,12 +359,15 @@ impl Loan {
     async fn gather(&self, bytes: u64, least: u64, most_extents: usize) -> Result<ExtentSet> {
         let wanted = |space: &ExtentSet| (bytes - space.bytes()).next_multiple_of(SECTOR).max(least);
         let mut space = ExtentSet::default();
-        space.insert(self.take(least, wanted(&space)).await?);
+        let mut last = self.take(least, wanted(&space)).await?;
+        space.insert(last);
         while space.bytes() < bytes
             && space.len() < most_extents
-            && let Some(more) = self.take_now(Resort::First, least, wanted(&space))
+            && let Some(more) =
+                self.borrow(|pool| pool.take_beside(self.need, (&space, last), least, wanted(&space)))
         {
             space.insert(more);
+            last = more;
         }
         Ok(space)
     }

@@ -9,6 +9,7 @@ use shoal_format::{DiskAddr, Extent, ExtentSet};
 
 /// Longer than a sector, and no longer than an ordinary page needs.
 const SHORT_HOLES: Range<u64> = 2 * SECTOR..9 * SECTOR;
+const STRIPE: u64 = 16 << 20;
 
 /// What space is wanted for. Each may dig deeper into the reserve than those before it, because
 /// each is what gives space back to those before it.
@@ -207,6 +208,22 @@ impl Pool {
         Some(taken)
     }
 
+    /// For a node's grant that is being gathered from pieces, of which `last` is the latest. It stays on that one's disk
+    /// for a stripe, since a commit waits for the slowest of the stores that it writes to.
+    pub fn take_beside(
+        &mut self,
+        need: Need,
+        (grant, last): (&ExtentSet, Extent),
+        least: u64,
+        most: u64,
+    ) -> Option<Extent> {
+        let there = grant.iter().filter(|piece| piece.start.disk() == last.start.disk());
+        if there.map(|piece| piece.len).sum::<u64>() < STRIPE {
+            *(if need == Need::Data { &mut self.data_turn } else { &mut self.turn }) = last.start.disk();
+        }
+        self.take(need, Resort::First, least, most)
+    }
+
     /// The bytes in extents of these lengths.
     pub fn bytes_between(&self, lengths: &Range<u64>) -> u64 {
         self.by_size.iter().flat_map(|disk| between(disk, lengths)).map(|extent| extent.len).sum()
@@ -310,4 +327,22 @@ fn between(
 ) -> impl DoubleEndedIterator<Item = Extent> {
     let extents = by_size.range((lengths.start, DiskAddr(0))..(lengths.end, DiskAddr(0)));
     extents.map(|&(len, start)| Extent { start, len })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_grant_of_many_pieces_stays_on_one_disk_for_a_stripe() {
+        let piece = |disk, at| Extent { start: DiskAddr::new(disk, at * STRIPE), len: STRIPE / 4 };
+        let pieces = (0..8).flat_map(|disk| (0..8).map(move |at| piece(disk, at)));
+        let mut pool = Pool::new(&pieces.collect(), 0);
+        let mut taken = vec![pool.take(Need::Data, Resort::First, SECTOR, STRIPE).unwrap()];
+        for last in 0..7 {
+            let grant = (&taken.iter().copied().collect(), taken[last]);
+            taken.extend(pool.take_beside(Need::Data, grant, SECTOR, STRIPE));
+        }
+        assert_eq!(Vec::from_iter(taken.iter().map(|it| it.start.disk())), [0, 0, 0, 0, 1, 1, 1, 1]);
+    }
 }
