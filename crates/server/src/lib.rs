@@ -174,6 +174,8 @@ impl Server {
                     won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
+                // We have stopped accepting by now. A standby's port would hang up on those who come for the new leader.
+                election::take_other_disks(&observer, term, &address).await?;
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 let won = (term, &*address);
                 upgrade::alone::listen_for_earlier_nodes(

@@ -41,7 +41,7 @@ pub struct Candidate {
     pub has_seen_led: bool,
 }
 
-/// Waits until the lead is vacant or abandoned, and takes it on every founder.
+/// Waits until the lead is vacant or abandoned, and takes it on the first disk. [`take_other_disks`] comes next.
 ///
 /// `has_copy` says whether we are following the leader's state. `replaced` is told when another server takes the lead.
 pub async fn win(
@@ -58,6 +58,8 @@ pub async fn win(
     let mut lookout = Lookout::default();
     loop {
         let known_term = lookout.beats.first().map(|first| first.lead.term);
+        // A search for added disks reads, and so says less about how long machines stand still.
+        let (began, is_bare) = (env.now(), lookout.looks_until_search > 0);
         let Ok(looked) = env.timeout(LONGEST_LOOK, lookout.look(volume)).await else {
             lookout.looks_until_search = 0;
             continue;
@@ -65,6 +67,9 @@ pub async fn win(
         looked?;
         let first = &lookout.beats[0];
         *has_seen_led |= known_term.is_some() && first.still_for == 0;
+        if is_bare && first.still_for == 0 && known_term == Some(first.lead.term) {
+            prober.note_stall(began);
+        }
         if known_term.is_some_and(|term| term != first.lead.term) {
             replaced.notify_one();
         }
@@ -78,13 +83,13 @@ pub async fn win(
             && volume.arbiter().take_lead(term, address, Some(&first.lead)).await?
         {
             env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
-            return take_other_disks(volume, term, address).await;
+            return Ok(term);
         }
         if let Some(gone) = prober.watch(&**volume.arbiter(), first.lead.clone(), has_copy()).await?
             && volume.arbiter().take_lead(gone.term.next(), address, Some(&gone)).await?
         {
             env.mark(Mark::LeaderFoundGone);
-            return take_other_disks(volume, gone.term.next(), address).await;
+            return Ok(gone.term.next());
         }
     }
 }
@@ -157,9 +162,9 @@ impl Lookout {
     }
 }
 
-async fn take_other_disks(volume: &Volume, term: Term, address: &str) -> Result<Term> {
+pub async fn take_other_disks(volume: &Volume, term: Term, address: &str) -> Result<()> {
     let taken = try_join_all(volume.disks().skip(1).map(|disk| disk.take_lead(term, address, None))).await?;
-    if taken.contains(&false) { Err(Error::Fenced) } else { Ok(term) }
+    if taken.contains(&false) { Err(Error::Fenced) } else { Ok(()) }
 }
 
 /// For a server that was stopped before it served. It may have won a moment ago, and not even have heard.

@@ -41,7 +41,7 @@ pub struct Prober {
     probe: Option<Probe>,
     /// This leader accepted the probe before that one. A firewall between servers looks like a death.
     was_reached: bool,
-    /// The longest that a leader's machine has taken to accept, and when.
+    /// The longest that a leader's machine has taken to accept, or a store's to answer, and when.
     longest_stall: Arc<Mutex<(Duration, Instant)>>,
 }
 
@@ -97,6 +97,12 @@ impl Prober {
         }
     }
 
+    /// For a question that all stores have just answered. Where their machines or ours stand still, so will the leader's,
+    /// and dozens of them show that long before it does.
+    pub fn note_stall(&self, asked: Instant) {
+        note_stall(&mut self.longest_stall.lock(), asked, self.env.now(), self.timeout);
+    }
+
     fn note_beat(&mut self, lead: Lead) {
         let (before, still) = (std::mem::replace(&mut self.lead, lead), std::mem::take(&mut self.still));
         let beats = self.lead.beat.saturating_sub(before.beat).min(LOOKS.into()) as u32;
@@ -148,14 +154,17 @@ impl Prober {
         self.env.detach(Lane::Prompt, async move {
             match env.timeout(began + timeout - env.now(), env.connect(&address)).await {
                 Ok(Ok(_)) if is_accepted.set(true).is_ok() => {
-                    let (longest, now) = (&mut *longest_stall.lock(), env.now());
-                    if now - began < timeout && (now - began > longest.0 || now - longest.1 > MEMORY) {
-                        *longest = (now - began, now);
-                    }
+                    note_stall(&mut longest_stall.lock(), began, env.now(), timeout);
                 }
                 Ok(Err(why)) if why.kind() == ErrorKind::ConnectionRefused => _ = is_accepted.set(false),
                 _ => {}
             }
         });
+    }
+}
+
+fn note_stall(longest: &mut (Duration, Instant), began: Instant, now: Instant, timeout: Duration) {
+    if now - began < timeout && (now - began > longest.0 || now - longest.1 > MEMORY) {
+        *longest = (now - began, now);
     }
 }
