@@ -70,6 +70,18 @@ fn a_machine_that_has_stood_still_before_is_given_longer() {
     });
 }
 
+#[test]
+fn a_leader_is_given_longer_where_a_stores_machine_has_stood_still() {
+    play(0..5, Shape { disks: 3, ..small() }, async |cluster, [node]| {
+        let (leader, store) = (cluster.leader().await.machine, cluster.stores().last().unwrap());
+        for _ in 0..4 {
+            stall(cluster, &node, || cluster.process(store).strike(Blow::Pause(SECOND / 2))).await;
+        }
+        stall(cluster, &node, || isolate(cluster, leader, SECOND / 2)).await;
+        assert_eq!(cluster.world.count(Mark::ElectionWon), 1);
+    });
+}
+
 /// Plays the node's warden.
 async fn tell_leader(cluster: &Cluster, node: &Client, message: FromWarden) {
     let (env, (leader, hello)) = (cluster.outside.env(), node.node.introduction().unwrap());
