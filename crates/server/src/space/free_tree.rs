@@ -15,8 +15,9 @@ use futures::future::{join, try_join};
 use shoal_disk::{BlockWriter, Caching, Error, Meter, Packing, Result, Volume};
 use shoal_env::{Env, Mark};
 use shoal_format::limits::SECTOR;
+use shoal_format::note::SPARE_DISK;
 use shoal_format::record::{Record, Settlement, Turnover};
-use shoal_format::{Extent, ExtentSet, Malformed, Ptr, Settings, free};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, Settings, free};
 use shoal_tree::Cursor;
 use tracing::{error, warn};
 
@@ -39,6 +40,10 @@ const EXTENTS_PER_LEAF: u64 = 1024;
 /// Leaves that are read at once. The cache must keep them until their turn.
 const LEAVES_AT_ONCE: usize = 1024;
 
+/// With so many disks, the two that hold the journal are filled last. A store's flush covers what anybody has written to it,
+/// so every sync would wait for the merges there. With fewer, their bandwidth would be missed.
+const MANY_DISKS: usize = 16;
+
 /// What the pool has room for.
 #[derive(Clone, Copy)]
 struct Appetite {
@@ -47,6 +52,19 @@ struct Appetite {
     /// Bytes of whatever else there is, and extents of what hasn't just rested.
     bytes: u64,
     extents: usize,
+    /// Nothing is wanted of the disks before this.
+    first_disk: usize,
+}
+
+impl Appetite {
+    fn likes(&self, extent: Extent) -> bool {
+        extent.start.disk() >= self.first_disk
+    }
+
+    /// Of the large extents, for each disk.
+    fn share(&self, disks: usize) -> u64 {
+        self.large.div_ceil((disks - self.first_disk) as u64)
+    }
 }
 
 #[derive(Clone)]
@@ -118,7 +136,10 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let most_extents = settings.pool_extents.max(fragments) as usize;
             let room = limit.saturating_sub(waiting.spilled.len());
             waiting.spilled.insert_all(&pool.take_excess(most_extents, 3 * allocator.target, room));
+            let can_choose = !(hurry || is_short || pool.is_out_of_large);
+            let has_many = settler.volume.disks().count() >= MANY_DISKS;
             Appetite {
+                first_disk: if can_choose && has_many { SPARE_DISK + 1 } else { 0 },
                 large: if hurry || pool.large_bytes() < allocator.target / 2 {
                     allocator.target.saturating_sub(pool.large_bytes())
                 } else {
@@ -212,7 +233,7 @@ async fn settle_once(
     loan: &Arc<Loan>,
     ripe: &ExtentSet,
     spilled: ExtentSet,
-    appetite: Appetite,
+    mut appetite: Appetite,
 ) -> Result<()> {
     let root = settler.published.read().state.accounts.free_root;
     let mut incoming = ripe.clone();
@@ -220,7 +241,8 @@ async fn settle_once(
     let mut old = ExtentSet::default();
     if let Some(root) = root {
         let (touching, to_draw) =
-            try_join(load_touching(volume, root, &incoming), load_to_draw(volume, root, appetite)).await?;
+            try_join(load_touching(volume, root, &incoming), load_to_draw(volume, root, &mut appetite))
+                .await?;
         old = touching;
         old.insert_all(&to_draw);
     }
@@ -233,7 +255,8 @@ async fn settle_once(
     let drawn = draw(&new, &rested, appetite, volume.disks().count());
     new.remove_all(&drawn);
     let drawn_large: u64 = drawn.iter().filter(|it| free::is_large(*it)).map(|it| it.len).sum();
-    let is_out_of_large = drawn_large < appetite.large && !new.iter().any(free::is_large);
+    let is_out_of_large =
+        appetite.first_disk == 0 && drawn_large < appetite.large && !new.iter().any(free::is_large);
     if incoming.is_empty() && drawn.is_empty() {
         settler.allocator.state.lock().pool.is_out_of_large = is_out_of_large;
         return Ok(());
@@ -315,20 +338,28 @@ pub async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet) -> Res
     Ok(into)
 }
 
-/// Loads enough of the tree's extents to satisfy `appetite`.
-async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite) -> Result<ExtentSet> {
+/// Loads enough of the tree's extents to satisfy `appetite`, which comes to like all disks if need be.
+async fn load_to_draw(volume: &Volume, root: Ptr, appetite: &mut Appetite) -> Result<ExtentSet> {
     let mut into = ExtentSet::default();
-    // Counting little of each extent makes us reach the other disks' too.
-    let share = appetite.large.div_ceil(volume.disks().count() as u64);
-    let (mut cursor, mut loaded) = (Cursor::seek(volume, root, &[free::LARGE], Caching::Keep).await?, 0);
-    while loaded < appetite.large
-        && let Some(found) = extent_at(&cursor, free::LARGE)?
-    {
-        into.insert(found);
-        loaded += found.len.min(share);
-        cursor.next().await?;
+    loop {
+        // Counting little of each extent makes us reach the other disks' too.
+        let share = appetite.share(volume.disks().count());
+        let (mut cursor, mut loaded) = (Cursor::seek(volume, root, &[free::LARGE], Caching::Keep).await?, 0);
+        while loaded < appetite.large
+            && let Some(found) = extent_at(&cursor, free::LARGE)?
+        {
+            if appetite.likes(found) {
+                into.insert(found);
+                loaded += found.len.min(share);
+            }
+            cursor.next().await?;
+        }
+        if 2 * loaded >= appetite.large || std::mem::take(&mut appetite.first_disk) == 0 {
+            break;
+        }
     }
-    let mut cursor = Cursor::seek(volume, root, &[free::BY_ADDRESS], Caching::Keep).await?;
+    let start = free::key_by_end(DiskAddr::new(appetite.first_disk, 0));
+    let mut cursor = Cursor::seek(volume, root, &start, Caching::Keep).await?;
     for _ in 0..if appetite.bytes > 0 { appetite.extents } else { 0 } {
         let Some(found) = extent_at(&cursor, free::BY_ADDRESS)? else { break };
         into.insert(found);
@@ -342,8 +373,8 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite) -> Result<
 /// What has just rested gets in however many extents the pool has, and the smallest are then spilled.
 /// Otherwise fragments that no page fits would fill it in the end, and nothing would be reused again.
 fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usize) -> ExtentSet {
-    let share = appetite.large.div_ceil(disks as u64).next_multiple_of(SECTOR);
-    let mut candidates: Vec<Extent> = from.iter().collect();
+    let share = appetite.share(disks).next_multiple_of(SECTOR);
+    let mut candidates: Vec<Extent> = from.iter().filter(|extent| appetite.likes(*extent)).collect();
     candidates.sort_by_key(|extent| extent.start.offset());
     let mut drawn = ExtentSet::default();
     for mut extent in candidates {
