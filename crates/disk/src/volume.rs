@@ -3,6 +3,7 @@
 //! A sector that the disk can't read is given as zeros. Everything is checksummed, so that makes it
 //! one more kind of damage, and leaves its neighbours in the same request unharmed.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -362,6 +363,11 @@ impl Volume {
     /// Makes every write through this volume durable.
     pub async fn flush(&self) -> Result<()> {
         try_join_all(self.members().map(Member::flush)).await.map(drop)
+    }
+
+    pub(crate) async fn flush_disks(&self, disks: &BTreeSet<usize>) -> Result<()> {
+        let chosen = self.members().filter(|member| disks.contains(&member.label.index));
+        try_join_all(Vec::from_iter(chosen.map(Member::flush))).await.map(drop)
     }
 
     pub async fn discard(&self, extent: Extent) -> Result<()> {

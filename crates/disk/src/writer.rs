@@ -1,5 +1,6 @@
 //! Writes metadata blocks into fresh space, in few and large requests.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -81,17 +82,19 @@ pub struct Writes {
     /// Each gives its bytes.
     in_flight: FuturesUnordered<BoxFuture<'static, Result<u64>>>,
     bytes: u64,
+    disks: BTreeSet<usize>,
 }
 
 impl Writes {
     pub fn new(volume: &Volume) -> Self {
-        Self { volume: volume.clone(), in_flight: FuturesUnordered::new(), bytes: 0 }
+        Self { volume: volume.clone(), in_flight: FuturesUnordered::new(), bytes: 0, disks: BTreeSet::new() }
     }
 
     /// Starts one more, and waits only if much is in flight. If this is dropped, the write has been
     /// started all the same, provided that the volume [was open there](Volume::is_open_at).
     pub async fn start(&mut self, addr: DiskAddr, parts: Vec<Bytes>) -> Result<()> {
         self.volume.reach(addr.disk()).await?;
+        self.disks.insert(addr.disk());
         let volume = self.volume.clone();
         let bytes = parts.iter().map(|part| part.len() as u64).sum();
         let mut write = async move { volume.write_parts(addr, parts).await.map(|()| bytes) }.boxed();
@@ -118,6 +121,12 @@ impl Writes {
     pub fn join(&mut self, other: Writes) {
         self.in_flight.extend(other.in_flight);
         self.bytes += other.bytes;
+        self.disks.extend(other.disks);
+    }
+
+    /// Those that they go to.
+    pub fn disks(&self) -> &BTreeSet<usize> {
+        &self.disks
     }
 
     pub async fn finish(self) -> Result<()> {
@@ -128,6 +137,12 @@ impl Writes {
     pub async fn flush(self) -> Result<()> {
         let volume = self.volume.clone();
         try_join(self.finish(), volume.flush()).await.map(drop)
+    }
+
+    /// Makes them durable, and waits for no other disk.
+    pub async fn flush_alone(mut self) -> Result<()> {
+        let (volume, disks) = (self.volume.clone(), std::mem::take(&mut self.disks));
+        try_join(self.finish(), volume.flush_disks(&disks)).await.map(drop)
     }
 }
 

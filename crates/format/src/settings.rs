@@ -79,6 +79,10 @@ settings! {
     /// A node commits at least this often.
     #[serde(with = "humantime_serde")]
     commit_interval: Duration = ms(1000),
+    /// With eight disks or more, a small commit with no file data is written again on another disk if its flush takes this
+    /// long, and three times as long as usual. 0: never.
+    #[serde(with = "humantime_serde")]
+    hedge_delay: Duration = ms(10),
     /// A node commits when its changed items reach this. Writers wait at twice as much.
     commit_item_bytes: u64 = 4 * MIB,
     /// Likewise for file data.

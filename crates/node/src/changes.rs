@@ -47,6 +47,8 @@ pub struct Changes {
     pub data: ExtentSet,
     /// The part of `data` that has been sent to the disk ahead of the commit.
     pub sent: ExtentSet,
+    /// Some of it may have been sent, even if it has all been freed since.
+    pub has_had_data: bool,
     pub freed: ExtentSet,
     pub inodes: i64,
     pub sums: Sums,
@@ -107,6 +109,7 @@ impl Changes {
     }
 
     pub fn add_sector(&mut self, ptr: Ptr, sector: Bytes) {
+        self.has_had_data = true;
         self.data.insert(ptr.extent());
         self.sectors.insert(ptr.addr, sector);
     }

@@ -12,9 +12,11 @@ use shoal_env::{Mark, Milestone};
 use shoal_format::record::Commit;
 use shoal_format::shard::MainTree;
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{Extent, Ino, Key, KeyRange, Settings, codec};
+use shoal_format::{Extent, ExtentSet, Ino, Key, KeyRange, Settings, codec};
 
 use crate::changes::Changes;
+use crate::hedge::{self, Hedging};
+use crate::logs::Logs;
 use crate::pacing::COMMIT_COST;
 use crate::rings::Shut;
 use crate::state::{Core, Ending, Life, State};
@@ -37,6 +39,7 @@ pub struct Commits {
     inherited: u64,
     /// About what the ranges of names granted since the last freeze will take in the next run's.
     touch_bytes: u64,
+    pub hedging: Hedging,
 }
 
 impl Commits {
@@ -53,7 +56,7 @@ impl Commits {
     /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
         let last = self.frozen.max(self.wanted);
-        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0 };
+        *self = Self { frozen: last, done: last, wanted: last, inherited: last, ..Self::default() };
     }
 }
 
@@ -69,7 +72,8 @@ struct Frozen {
     sizes: Vec<(Ino, u64)>,
     touches: Vec<KeyRange>,
     main: MainTree,
-    log: Arc<Area>,
+    log: ExtentSet,
+    may_hedge: bool,
     settings: Arc<Settings>,
     life: Life,
 }
@@ -134,6 +138,7 @@ impl State {
         self.signals.progress.raise();
         let counter = self.commits.in_flight().expect("it was just frozen");
         self.env.witness(Milestone::Froze { counter });
+        self.return_slow_space(&changes);
         let (log, settings) = self.take_log_space(&changes);
         Frozen {
             counter,
@@ -143,7 +148,8 @@ impl State {
                 &self.main,
             ),
             main: self.main.clone(),
-            log: Arc::new(Area::new(log)),
+            log,
+            may_hedge: self.may_hedge(&changes),
             settings,
             life: self.life().clone(),
             changes,
@@ -190,7 +196,7 @@ pub async fn run(core: Arc<Core>) {
 }
 
 /// The session may find us fenced at any moment, drop the changes if they are chores, and join again.
-async fn commit_or_drop(core: &Core) -> Result<()> {
+async fn commit_or_drop(core: &Arc<Core>) -> Result<()> {
     let freeze = |state: &mut State| (!state.items.open.is_empty()).then(|| Shut::new(state).freeze());
     let Some(frozen) = core.with(|state| state.check_alive().map(|()| freeze(state)))? else { return Ok(()) };
     let who = frozen.life.who;
@@ -203,17 +209,29 @@ async fn commit_or_drop(core: &Core) -> Result<()> {
     }
 }
 
-async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
-    let Frozen { changes, counter, sizes, mut touches, main, log, settings, life } = frozen;
+async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
+    let Frozen { changes, counter, sizes, mut touches, main, log, may_hedge, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
-    let copies = core.search_connections.copies();
-    let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight).copying_to(copies.clone());
+    let write_logs = |mut writes: Writes, space: ExtentSet| {
+        let (changes, touches) = (&*changes, &*touches);
+        async move {
+            let (area, copies) = (Arc::new(Area::new(space.clone())), core.search_connections.copies());
+            let writer = || BlockWriter::new(volume, area.clone(), Packing::Tight).copying_to(copies.clone());
+            let (run, chunk) = logs::write(&mut writes, writer, changes, touches, settings).await?;
+            core.search_connections.hand_over(copies, run.as_deref());
+            Ok::<_, Error>((Logs { run, chunk, space, unused: area.drain() }, writes))
+        }
+    };
     let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
-    let (run, chunk) = logs::write(&mut writes, writer, &changes, touches, settings).await?;
-    core.search_connections.hand_over(copies, run.as_deref());
-    meanwhile_send(core, &life, writes.flush()).await?;
+    let (logs, writes) = write_logs(writes, log).await?;
+    let Logs { run, chunk, space, unused } = if may_hedge {
+        let again = |space| write_logs(Writes::new(volume), space);
+        meanwhile_send(core, &life, hedge::flush(core, life.who, &changes, (logs, writes), again)).await?
+    } else {
+        meanwhile_send(core, &life, writes.flush()).await.map(|()| logs)?
+    };
     core.with(|state| state.pacer.note_flush(&changes, began, core.env.now()));
 
     debug_assert_eq!(changes.sums, changes.recount());
@@ -233,7 +251,10 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         if !state.is(life.who) {
             return Err(Error::Lost);
         }
-        state.return_log_space(log.drain());
+        state.return_log_space(unused);
+        if may_hedge {
+            state.keep_log_space_on_two_disks(2 * space.bytes());
+        }
         state.beat_along();
         Ok(state.link.call(Call::Commit(commit, volume.progress(), directories, sizes), core.env.now()))
     });

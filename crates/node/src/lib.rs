@@ -16,6 +16,7 @@ mod error;
 mod file_locks;
 mod fill;
 mod fs;
+mod hedge;
 mod items;
 mod link;
 mod lock_budget;

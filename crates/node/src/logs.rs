@@ -10,25 +10,34 @@ use shoal_disk::{BlockWriter, Caching, Writes};
 use shoal_format::ledger::item_hash;
 use shoal_format::record::{Chunk, Run, Touch};
 use shoal_format::tag::Change;
-use shoal_format::{Ino, KeyRange, Kind, Ledger, Settings, Tag};
+use shoal_format::{ExtentSet, Ino, KeyRange, Kind, Ledger, Settings, Tag};
 use shoal_tree::Builder;
 use smallvec::SmallVec;
 
 use crate::Result;
 use crate::changes::{Changed, Changes};
 
+/// One commit's.
+pub struct Logs {
+    pub run: Option<Arc<Run>>,
+    pub chunk: Option<Chunk>,
+    /// All that was set aside for them, and what they left of it.
+    pub space: ExtentSet,
+    pub unused: ExtentSet,
+}
+
 /// Starts writing the run and then the chunk, which follows it on the disk.
 pub async fn write(
     writes: &mut Writes,
     new_writer: impl Fn() -> BlockWriter,
     changes: &Changes,
-    touches: Vec<KeyRange>,
+    touches: &[KeyRange],
     settings: &Settings,
 ) -> Result<(Option<Arc<Run>>, Option<Chunk>)> {
     let mut writer = new_writer();
     let mut builder = Builder::new(&mut writer, settings.page_bytes, Caching::Skip).with_digests();
     let mut touches: Vec<_> =
-        touches.into_iter().map(|keys| Touch { keys, bytes: 0, ledger: Ledger::default() }).collect();
+        touches.iter().cloned().map(|keys| Touch { keys, bytes: 0, ledger: Ledger::default() }).collect();
     let (mut place, mut encoded) = (0, Vec::new());
     for (key, Changed { value, before }) in
         changes.items.iter().filter(|(_, changed)| changed.value != changed.before)

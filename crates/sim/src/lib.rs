@@ -32,5 +32,5 @@ pub use plan::{
     SNAPSHOT_SEEDS, SPREAD_SEEDS, WALK_SEEDS,
 };
 pub use program::Program;
-pub use run::{run, run_with, run_witnessed};
+pub use run::{run, run_on_many_disks, run_with, run_witnessed};
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

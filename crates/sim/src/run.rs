@@ -33,6 +33,16 @@ pub fn run_witnessed(seed: u64) -> Outcome {
     run_plan(seed, plan, async |_, _| ())
 }
 
+/// With enough disks for hedged commits, of which some answer late.
+pub fn run_on_many_disks(seed: u64) -> Outcome {
+    let mut plan = Plan::draw(seed);
+    plan.shape.disks = if seed.is_multiple_of(4) { 16 } else { 8 };
+    run_plan(seed, plan, async |cluster, _| {
+        let late = cluster.stores().skip(2).step_by(2);
+        late.for_each(|store| cluster.world.delay(store, Duration::ZERO..=Duration::from_millis(30)));
+    })
+}
+
 fn run_plan(seed: u64, plan: Plan, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) -> Outcome {
     let plan = Arc::new(plan);
     Cluster::run(seed, plan.shape.clone(), async |cluster| {

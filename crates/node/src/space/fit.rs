@@ -46,6 +46,18 @@ impl Fit {
         let usable = || log.iter().map(|extent| extent.len.saturating_sub(self.waste)).sum::<u64>();
         roughly.or_else(|| usable().checked_sub(self.bytes))
     }
+
+    /// Takes this much out of `log`, which must be enough.
+    pub fn take(&self, log: &mut ExtentSet) -> ExtentSet {
+        let (mut needed, mut taken) = (self.bytes, ExtentSet::default());
+        while needed > 0 {
+            let extent = log.take_front((needed + self.waste).next_multiple_of(SECTOR));
+            let extent = extent.expect("the space was checked as each change was made");
+            needed = needed.saturating_sub(extent.len.saturating_sub(self.waste));
+            taken.insert(extent);
+        }
+        taken
+    }
 }
 
 /// A page can be split, but a list of the index can't.

@@ -12,11 +12,16 @@ use crate::txn::Effect;
 /// The heartbeats for which it is kept. A call that is gathering space asks at each.
 const IDLE_BEATS: u32 = 4;
 
-fn is_about_space(call: &Call) -> bool {
+pub(super) fn is_about_space(call: &Call) -> bool {
     matches!(call, Call::Space(_) | Call::ReturnSpace { .. })
 }
 
 impl State {
+    /// Nothing may be asked for meanwhile, not even ahead of need: the leader would take the return for a resend.
+    pub(super) fn is_returning_space(&self) -> bool {
+        self.link.awaits(|call| matches!(call, Call::ReturnSpace { .. }))
+    }
+
     /// At each heartbeat.
     pub fn return_idle_reserve(&mut self) {
         let is_idle = self.env.now() > self.purse.last_deleting + IDLE_BEATS * self.settings.heartbeat;
@@ -37,7 +42,6 @@ impl State {
             owed -= extent.len;
             space.insert(extent);
         }
-        // Nothing may be asked for until this is answered, not even ahead of need.
         (purse.on_reserve, purse.borrowed, purse.log_low, purse.data_low) = (false, 0, 0, 0);
         if !space.is_empty() {
             state.env.mark(Mark::ReserveReturned);

@@ -9,7 +9,9 @@ mod holes;
 mod inos;
 mod lent;
 mod room;
+mod slow;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_env::{Instant, Mark};
@@ -41,6 +43,8 @@ pub struct Purse {
     credit: Credit,
     /// Apart from data, so that runs, which are soon freed, leave large holes and not small ones.
     log: ExtentSet,
+    /// Those whose log space is to be given back.
+    slow_disks: BTreeSet<usize>,
     /// Below these, more is asked for without waiting. Zero while the volume is full.
     data_low: u64,
     log_low: u64,
@@ -108,7 +112,7 @@ impl State {
         };
         match spare {
             Some(spare) if !(self.purse.on_reserve && effect == Effect::Adds) => {
-                if spare < self.purse.log_low {
+                if spare < self.purse.log_low && !self.is_returning_space() {
                     self.purse.log_low = 0;
                     drop(self.ask_for_space(Wish::Grant(SpaceUse::Log, crumb), false));
                 }
@@ -143,7 +147,7 @@ impl State {
         let Some(spare) = at_hand.checked_sub(bytes) else {
             return Miss::Space(Shortfall::Data { bytes: bytes - at_hand }).stop();
         };
-        if spare < self.purse.data_low {
+        if spare < self.purse.data_low && !self.is_returning_space() {
             self.purse.data_low = 0;
             drop(self.ask_for_space(Wish::Grant(SpaceUse::Data, SECTOR), false));
         }
@@ -198,23 +202,14 @@ impl State {
 
     /// Sets aside enough log space to commit `changes`, and gives the settings with which they fit it.
     pub fn take_log_space(&mut self, changes: &Changes) -> (ExtentSet, Arc<Settings>) {
-        let (Fit { bytes: mut needed, waste }, settings) =
-            match Fit::usual(&self.settings, changes.cost, changes.greatest_cost) {
-                fit if fit.spare(&self.purse.log).is_some() => (fit, self.settings.clone()),
-                _ => {
-                    self.env.mark(Mark::CommitInCrumbs);
-                    (Fit::in_crumbs(changes.cost, changes.greatest_cost), for_crumbs(&self.settings).into())
-                }
-            };
-        let mut taken = ExtentSet::default();
-        while needed > 0
-            && let Some(extent) = self.purse.log.take_front((needed + waste).next_multiple_of(SECTOR))
-        {
-            needed = needed.saturating_sub(extent.len.saturating_sub(waste));
-            taken.insert(extent);
-        }
-        assert_eq!(needed, 0, "the space was checked as each change was made");
-        (taken, settings)
+        let (fit, settings) = match Fit::usual(&self.settings, changes.cost, changes.greatest_cost) {
+            fit if fit.spare(&self.purse.log).is_some() => (fit, self.settings.clone()),
+            _ => {
+                self.env.mark(Mark::CommitInCrumbs);
+                (Fit::in_crumbs(changes.cost, changes.greatest_cost), for_crumbs(&self.settings).into())
+            }
+        };
+        (fit.take(&mut self.purse.log), settings)
     }
 
     /// Takes back what a commit didn't use. Scraps hold data instead, unless they are the reserve's, or were granted as such.

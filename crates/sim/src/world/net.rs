@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, IoSlice};
+use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake};
@@ -33,6 +34,8 @@ pub struct Network {
     listeners: BTreeMap<String, (Machine, mpsc::UnboundedSender<Stream>)>,
     /// Until when nothing gets from one machine to another.
     cuts: BTreeMap<(Machine, Machine), u64>,
+    /// How much longer all that a machine sends takes to arrive.
+    delays: BTreeMap<Machine, RangeInclusive<Duration>>,
     /// The two directions of each connection.
     connections: Vec<[Weak<Pipe>; 2]>,
 }
@@ -88,6 +91,11 @@ impl World {
         let mut network = self.network.lock();
         let until = network.cuts.entry((from, to)).or_default();
         *until = (self.now() + nanos(time)).max(*until);
+    }
+
+    /// From now on, each piece that a machine sends takes so much longer.
+    pub fn delay(&self, machine: Machine, by: RangeInclusive<Duration>) {
+        self.network.lock().delays.insert(machine, by);
     }
 
     /// Holds up one direction of one of a machine's connections, so that newer ones overtake it.
@@ -286,7 +294,9 @@ impl AsyncWrite for End {
         slices.iter().for_each(|slice| piece.extend_from_slice(&slice[..slice.len().min(len - piece.len())]));
         world.trace(&piece);
         if flow.end.is_none() && len > 0 {
-            let arrival = world.arrival();
+            let delay = world.network.lock().delays.get(&pipe.route.0).cloned();
+            let delay = delay.map_or(0, |by| nanos(world.draw(|random| random.random_range(by))));
+            let arrival = world.arrival() + delay;
             flow.pieces.push_back((arrival, piece.into()));
             flow.bytes += len;
             world.wake_at(arrival, pipe.clone().into());

@@ -44,6 +44,7 @@ mod scrubs;
 mod searches;
 mod seeds;
 mod sizes;
+mod slow_stores;
 mod snapshots;
 mod space;
 mod spread;
