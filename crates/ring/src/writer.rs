@@ -185,8 +185,10 @@ impl Writer {
     ) -> Result<(), Refusal> {
         let (unread, spent) = (gate.words_after(shared.head.load(Acquire)), self.spent.plus(cost));
         if !spent.is_within(shared.limit.get()) || unread + record.call.words() > RING_WORDS {
+            // The node reads the calls while the gate is open, and renews the credit only after it has applied them.
+            let is_renewed = shared.spent.get() == self.spent;
             check(shared, clock, gate)?;
-            let may_improve = unread > 0 || shared.is_paced.load(Relaxed) != 0;
+            let may_improve = unread > 0 || !is_renewed || shared.is_paced.load(Relaxed) != 0;
             return Err(if may_improve { Refusal::Busy } else { Refusal::Mount });
         }
         record.write(shared, gate.position());
@@ -309,4 +311,38 @@ fn check(shared: &Shared, clock: &impl Clock, gate: Gate) -> Result<(), Refusal>
     }
     fence(Acquire);
     if gate.is_shut() || shared.gate() != gate { Err(Refusal::Busy) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Stopped;
+
+    impl Clock for Stopped {
+        fn uptime(&self) -> u64 {
+            0
+        }
+
+        fn date(&self) -> i64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_call_without_credit_waits_until_the_node_has_applied_what_it_has_read() {
+        let (shared, mut writer, cost) =
+            (Shared::boxed(), Writer::default(), Cost { files: 1, ..Cost::default() });
+        let record = Record { slot: 0, time: 0, call: Call::Chmod { mode: 0 } };
+        let mut publish = || writer.publish(&shared, &Stopped, shared.gate(), &record, cost);
+        shared.keeper.store(1, SeqCst);
+        shared.deadline.store(1, SeqCst);
+        shared.limit.set(cost);
+        shared.gate.store(Gate::open(1, 0).0, SeqCst);
+        assert_eq!([publish(), publish()], [Ok(()), Err(Refusal::Busy)]);
+        shared.head.store(shared.gate().position(), SeqCst);
+        assert_eq!(publish(), Err(Refusal::Busy));
+        shared.spent.set(cost);
+        assert_eq!(publish(), Err(Refusal::Mount));
+    }
 }
