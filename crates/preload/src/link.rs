@@ -21,9 +21,10 @@ use crate::fd::Fd;
 use crate::place::Place;
 use crate::process::{Home, Process, make_home};
 
-/// A node has its gate shut for a few microseconds, as a rule.
-const SPINS: u32 = 32;
-const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
+/// A node has its gate shut for less, as a rule. And going to sleep costs about as much, since its keeper must wake us.
+const SPIN_NANOS: u64 = 30_000;
+/// The node wakes a program that it isn't pacing, so then the naps double.
+const NAP_NANOS: u64 = 2_000_000;
 /// Signals and the process's other threads wait meanwhile. After this, a call does its waiting in the mount.
 const PATIENCE_NANOS: u64 = 100_000_000;
 
@@ -65,7 +66,7 @@ impl Link {
         mut attempt: impl FnMut(&mut Writer, &Shared) -> Result<T, Refusal>,
     ) -> Option<T> {
         let (shared, mut began) = (self.shared, None);
-        for tries in 0.. {
+        loop {
             match attempt(&mut self.writer, shared) {
                 Ok(done) => {
                     if self.writer.should_ring(shared) {
@@ -73,20 +74,25 @@ impl Link {
                     }
                     return Some(done);
                 }
-                Err(Refusal::Mount) => break,
-                Err(Refusal::Busy) if tries < SPINS => std::hint::spin_loop(),
-                Err(Refusal::Busy) => {
-                    let now = Machine.uptime();
-                    if now - *began.get_or_insert(now) > PATIENCE_NANOS {
-                        break;
-                    }
+                Err(Refusal::Mount) => return None,
+                Err(Refusal::Busy) => {}
+            }
+            let now = Machine.uptime();
+            match now - *began.get_or_insert(now) {
+                ..SPIN_NANOS => (0..16).for_each(|_| std::hint::spin_loop()),
+                PATIENCE_NANOS.. => return None,
+                waited => {
                     shared.waiting.store(1, SeqCst);
                     self.ring();
-                    let _ = futex::wait(&shared.waiting, futex::Flags::empty(), 1, Some(&NAP));
+                    let more = if shared.is_paced.load(Relaxed) == 0 { waited } else { 0 };
+                    let nap = Timespec {
+                        tv_sec: 0,
+                        tv_nsec: (NAP_NANOS + more).min(PATIENCE_NANOS - waited) as i64,
+                    };
+                    let _ = futex::wait(&shared.waiting, futex::Flags::empty(), 1, Some(&nap));
                 }
             }
         }
-        None
     }
 
     pub fn ring(&self) {
