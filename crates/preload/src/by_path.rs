@@ -50,6 +50,7 @@ pub fn or_pass(from: usize, path: usize, answer: impl FnOnce() -> Answer) -> Ans
 }
 
 fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
+    let _line = passing::line_for(from as usize, path);
     let (device, ino) = follow(from, path)?;
     Some(ino == blank_of(ino) && home()?.may_have_ring_to(device))
 }
@@ -70,14 +71,20 @@ fn leased(
     changes: bool,
     answer: impl FnOnce(&'static Home, &Place) -> Answer,
 ) -> Answer {
-    or_pass(from, path, || {
-        let Some(home) = home().filter(|home| home.has_leases() && !is_off()) else {
-            return kept::close_all();
-        };
-        let place = Place::find_leased(from as i32, memory::string(path)?)
-            .filter(|it| home.may_have_ring_to(it.device) && (!changes || it.is_writable()))?;
-        answer(home, &place)
-    })
+    or_pass(from, path, || if_leased((from, path), changes, answer))
+}
+
+fn if_leased(
+    (from, path): (usize, usize),
+    changes: bool,
+    answer: impl FnOnce(&'static Home, &Place) -> Answer,
+) -> Answer {
+    let Some(home) = home().filter(|home| home.has_leases() && !is_off()) else {
+        return kept::close_all();
+    };
+    let place = Place::find_leased(from as i32, memory::string(path)?)
+        .filter(|it| home.may_have_ring_to(it.device) && (!changes || it.is_writable()))?;
+    answer(home, &place)
 }
 
 impl Home {
@@ -167,7 +174,8 @@ pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
 
 pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
     match plain(flags).filter(|flags| flags.contains(OFlags::CREATE)) {
-        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None)),
+        Some(how) => or_pass(from, path, || create(&place_for_new(from, path)?, how, mode, None))
+            .or_else(|| passing::open_with(OFlags::EXCL, [from, path, flags, mode, 0, 0])),
         None => open_existing(from, path, flags),
     }
 }
@@ -178,13 +186,15 @@ pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> A
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
-    let answer = match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
-        Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |home, place| {
+    let by_ring = || {
+        let flags = plain(flags).filter(|flags| !flags.contains(OFlags::CREATE))?;
+        if_leased((from, path), flags.intersects(OFlags::RWMODE), |home, place| {
             home.with(|process| process.open(process.link_to(place.device)?, place, flags, 0, None))
-        }),
-        None => pass(from, path),
+        })
     };
-    answer.or_else(|| passing::open(from, path, flags))
+    // A path that has led to a regular file hasn't ended at a placeholder, so it needn't be walked again to see.
+    or_pass(from, path, || by_ring().or_else(|| passing::open_file(from, path, flags)))
+        .or_else(|| passing::open_with(OFlags::PATH, [from, path, flags, 0, 0, 0]))
 }
 
 pub fn make_directory(from: usize, path: usize, mode: usize) -> Answer {

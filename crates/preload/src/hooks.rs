@@ -98,7 +98,7 @@ hooks! {
     statx faccessat readlinkat __readlinkat_chk futimesat name_to_handle_at mkfifoat
         => |a| at::pass(a[0], a[1]);
     unlink => |a| passing::call(CWD, a[0], libc::SYS_unlink, *a);
-    unlinkat => |a| at::pass(a[0], a[1]).or_else(|| passing::call(a[0], a[1], libc::SYS_unlinkat, *a));
+    unlinkat => |a| real(a[0]).or_else(|| passing::call(a[0], a[1], libc::SYS_unlinkat, *a));
     linkat => |a| at::pass(a[0], a[1]).or_else(|| real(a[2]));
     symlinkat => |a| real(a[1]);
     inotify_add_watch => |a| at::pass(CWD, a[1]);

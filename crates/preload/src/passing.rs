@@ -25,7 +25,7 @@ const REOPENED: OFlags = OFlags::RWMODE
 
 /// With the mount's device.
 #[inline(never)]
-fn line_for(from: usize, path: usize) -> Option<(Line, u64)> {
+pub fn line_for(from: usize, path: usize) -> Option<(Line, u64)> {
     let home = home().filter(|home| !is_off() && home.rings().any(|it| it.has_shared.load(Relaxed) != 0))?;
     let base = home.base_of(from as i32, split(memory::string(path)?))?;
     Some((Line::open(home.ring_to(base.device)?)?, base.device))
@@ -36,13 +36,15 @@ pub fn call(from: usize, path: usize, number: c_long, args: Args) -> Answer {
     line_for(from, path).map(|_line| missing::call(number, args))
 }
 
-/// Opening a FIFO or a leased file can wait for ever. So only the path is followed on the line.
+/// For an `openat` that has this `flag`, with which it opens no FIFO and no leased file.
+pub fn open_with(flag: OFlags, args @ [from, path, flags, ..]: Args) -> Answer {
+    OFlags::from_bits_retain(flags as u32).contains(flag).then(|| call(from, path, libc::SYS_openat, args))?
+}
+
+/// Opening one of those can wait for ever. So only the path is followed on the line.
 #[inline(never)]
-pub fn open(from: usize, path: usize, flags: usize) -> Answer {
+pub fn open_file(from: usize, path: usize, flags: usize) -> Answer {
     let how = OFlags::from_bits_retain(flags as u32);
-    if how.contains(OFlags::PATH) {
-        return call(from, path, libc::SYS_openat, [from, path, flags, 0, 0, 0]);
-    }
     let found = REOPENED.contains(how).then(|| find_file(from, path))??;
     let opened = openat(CWD, path_of(found.number(), b"")?.get(), how, Mode::empty()).map(Fd::new);
     match opened {

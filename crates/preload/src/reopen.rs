@@ -13,6 +13,7 @@ use shoal_ring::{File, Shared, Swap, TICKET_PREFIX};
 
 use crate::descriptors::Descriptor;
 use crate::fd::Fd;
+use crate::line::Line;
 use crate::link::Link;
 use crate::memory::{Path, digits};
 use crate::place::{borrow, identify};
@@ -59,6 +60,7 @@ pub fn reopen(link: &Link, descriptor: &Descriptor, way: &[u8]) -> Result<Reopen
         is_it(real.as_fd(), c"").then_some(real).ok_or(Errno::STALE)
     };
     let by_name = || {
+        let _line = Line::open(link.shared);
         let way = &way[way.iter().take_while(|byte| **byte == b'/').count()..];
         let (from, up) =
             if descriptor.is_anchored() { (borrow(descriptor.anchor), "") } else { (blank, "../") };

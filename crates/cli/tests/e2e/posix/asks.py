@@ -75,6 +75,42 @@ def a_shared_directory_takes_any_name_and_keeps_exact_times():
     assert leased > 50, leased
 
 
+def calls_that_fall_back_on_the_mount_ask_for_no_times():
+    def tallies() -> int:
+        return status()["marks"].get("tally", 0)
+
+    top, dice, counts = directory("top"), random.Random(SEED), {}
+    for _ in range(100):
+        checked(plain.mknod(f"{there(top)}/{dice.getrandbits(64):x}".encode(), 0o644, 0))
+        os.close(os.open(f"{top}/{dice.getrandbits(64):x}", NEW))
+    write(f"{top}/old")
+    handle, own = os.open(top, os.O_PATH), directory("own")
+
+    def create() -> None:
+        with fails("EEXIST"):
+            os.open("old", NEW, dir_fd=handle)
+
+    def make_real() -> None:
+        os.read(fd := os.open(f"{dice.getrandbits(64):x}", NEW, dir_fd=handle), 1), os.close(fd)
+
+    def beside_a_placeholder() -> None:
+        fd, _ = fast(own)
+        os.close(os.open("old", os.O_RDONLY, dir_fd=handle)), os.close(os.open("old", os.O_PATH, dir_fd=handle))
+        with fails("ENOENT"):
+            os.unlink("missing", dir_fd=handle)
+        os.close(fd)
+
+    def stat() -> None:
+        kernel_stat(top)
+
+    for call in create, make_real, beside_a_placeholder, stat:
+        before = tallies()
+        for _ in range(20):
+            call()
+        counts[call.__name__] = tallies() - before
+    assert counts.pop("stat") > 0 and not any(counts.values()), counts
+
+
 def a_sandbox_that_forbids_directories_gets_none():
     def confined():
         make_directory = 1 << 7
