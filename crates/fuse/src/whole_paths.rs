@@ -1,7 +1,7 @@
 //! Fetches the locks for a whole path when the kernel comes to the first name that we lack.
 //!
 //! The kernel asks for one name at a time, and each would cost a round trip to the leader. It doesn't say what
-//! comes next, but the caller's own call does (`callers`). What we read there only decides which locks to
+//! comes next, but the caller's own call does (`callers`), and so may its ring. What we read there only decides which locks to
 //! ask for early, so no answer depends on it.
 
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ use shoal_node::Node;
 
 use crate::callers;
 use crate::owners::Asker;
+use crate::rings::Rings;
 
 /// A program can make its memory slow to read, and must not tie up the threads that revocations need too.
 const MAX_READERS: usize = 32;
@@ -62,10 +63,15 @@ impl WholePaths {
     /// False if the caller's path ends at `name`, or can't be read.
     ///
     /// Other calls may be waiting in the kernel for this name alone, so it doesn't wait long for what is beyond.
-    pub async fn lock(&self, node: &Node, asker: Asker, dir: Ino, name: &[u8]) -> bool {
-        let reader = self.readers.clone();
+    pub async fn lock(&self, node: &Node, rings: &Rings, asker: Asker, dir: Ino, name: &[u8]) -> bool {
         let locking = async {
-            let (path, aim) = node.env().blocking(move || (callers::path(asker.thread), reader).0).await?;
+            let (path, aim) = match rings.shown_path(asker) {
+                Some(shown) => shown,
+                None => {
+                    let reader = self.readers.clone();
+                    node.env().blocking(move || (callers::path(asker.thread), reader).0).await?
+                }
+            };
             let rest = going_on_from(name, &path);
             // Such a call would otherwise ask twice: to see the name, and then to change it.
             let is_changed = aim.changes_name() && path.rsplit(|&byte| byte == b'/').next() == Some(name);

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
-use shoal_ring::{Ask, Call, blank_of};
+use shoal_ring::{Ask, Call, LastName, blank_of};
 
 use crate::descriptors::{all_real, are_any, are_within_limits, real};
 use crate::entry::{Answer, fail};
@@ -50,7 +50,7 @@ pub fn or_pass(from: usize, path: usize, answer: impl FnOnce() -> Answer) -> Ans
 }
 
 fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
-    let _line = passing::line_for(from as usize, path);
+    let _line = passing::line_for(from as usize, path, LastName::Followed);
     let (device, ino) = follow(from, path)?;
     Some(ino == blank_of(ino) && home()?.may_have_ring_to(device))
 }

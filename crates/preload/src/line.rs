@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::thread::{futex, gettid};
 use rustix::time::Timespec;
-use shoal_ring::{Ask, AskSlot, Clock, Name, Outcome, Question, Shared};
+use shoal_ring::{Ask, AskSlot, Clock, LastName, Name, Outcome, Question, Shared};
 
 use crate::link::{Machine, ring_bell};
 use crate::memory::signal_mask;
@@ -55,6 +55,12 @@ impl Line {
         slot.map(|slot| Self { shared, slot, mask })
     }
 
+    /// So the node can ask for all of the path's locks at once, and needn't read our memory.
+    #[inline(never)]
+    pub fn show_path(&self, path: &[u8], last: LastName) {
+        self.slot.show_path(Some((path, last)));
+    }
+
     /// It waits as long as a call on the mount would.
     #[inline(never)]
     pub fn ask(&self, dir: u64, name: &[u8], ask: Ask) -> Outcome {
@@ -79,6 +85,7 @@ impl Line {
 
 impl Drop for Line {
     fn drop(&mut self) {
+        self.slot.show_path(None);
         self.slot.thread.store(0, SeqCst);
         restore(self.mask);
     }

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, openat};
+use shoal_ring::LastName;
 
 use crate::descriptors::out_of_the_way;
 use crate::entry::{Answer, Args};
@@ -25,15 +26,23 @@ const REOPENED: OFlags = OFlags::RWMODE
 
 /// With the mount's device.
 #[inline(never)]
-pub fn line_for(from: usize, path: usize) -> Option<(Line, u64)> {
+pub fn line_for(from: usize, path: usize, last: LastName) -> Option<(Line, u64)> {
     let home = home().filter(|home| !is_off() && home.rings().any(|it| it.has_shared.load(Relaxed) != 0))?;
-    let base = home.base_of(from as i32, split(memory::string(path)?))?;
-    Some((Line::open(home.ring_to(base.device)?)?, base.device))
+    let path = memory::string(path)?;
+    let base = home.base_of(from as i32, split(path))?;
+    let line = Line::open(home.ring_to(base.device)?)?;
+    line.show_path(path, last);
+    Some((line, base.device))
 }
 
 /// For a call that never waits for another program.
 pub fn call(from: usize, path: usize, number: c_long, args: Args) -> Answer {
-    line_for(from, path).map(|_line| missing::call(number, args))
+    let last = match number {
+        libc::SYS_unlink | libc::SYS_unlinkat => LastName::Removed,
+        libc::SYS_mkdirat => LastName::Added,
+        _ => LastName::Followed,
+    };
+    line_for(from, path, last).map(|_line| missing::call(number, args))
 }
 
 /// For an `openat` that has this `flag`, with which it opens no FIFO and no leased file.
@@ -55,7 +64,7 @@ pub fn open_file(from: usize, path: usize, flags: usize) -> Answer {
 
 #[inline(never)]
 fn find_file(from: usize, path: usize) -> Option<Fd> {
-    let (_line, device) = line_for(from, path)?;
+    let (_line, device) = line_for(from, path, LastName::Followed)?;
     let (from, path) = (borrow(from as i32), Path::of(&[memory::string(path)?])?);
     let found = openat(from, path.get(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).map(Fd::new).ok()?;
     identify(found.as_fd(), c"", AtFlags::empty())

@@ -6,6 +6,8 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use shoal_format::limits::MAX_NAME;
+
 use crate::shared::SharedName;
 use crate::{Call, LEASES, Name};
 
@@ -18,6 +20,15 @@ pub const PROBE_PREFIX: [u8; 256] = [b'!'; 256];
 const POSTED: u32 = 1;
 const TAKEN: u32 = 2;
 const ANSWERED: u32 = 3;
+const PASSING: u32 = 4;
+
+/// What a call that goes through the mount does with its path's last name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LastName {
+    Followed,
+    Added,
+    Removed,
+}
 
 /// Where the program wants a new lease, and the serial by which it will know that. Serials aren't 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -111,6 +122,24 @@ impl AskSlot {
         self.put(&words, POSTED);
     }
 
+    /// Shows the path that the kernel is about to follow, unless it is too long. `None` takes that back.
+    pub fn show_path(&self, shown: Option<(&[u8], LastName)>) {
+        match shown.filter(|(path, _)| path.len() <= MAX_NAME) {
+            Some((path, last)) => {
+                self.name.set(&Name::new(path));
+                self.put(&[last as u64], PASSING);
+            }
+            None => _ = self.state.compare_exchange(PASSING, 0, SeqCst, SeqCst),
+        }
+    }
+
+    /// For the node, which may take it only as a hint.
+    pub fn shown_path(&self) -> Option<(Name, LastName)> {
+        (self.state.load(Acquire) == PASSING).then_some(())?;
+        let last = [LastName::Followed, LastName::Added, LastName::Removed].get(self.words()[0] as usize)?;
+        Some((self.name.get(), *last))
+    }
+
     /// For the node, which must then answer.
     pub fn take(&self) -> Option<Question> {
         (self.state.load(Relaxed) == POSTED).then_some(())?;
@@ -162,5 +191,27 @@ impl AskSlot {
             }),
             _ => Outcome::Refused,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_is_shown_whole_or_not_at_all_and_is_no_question() {
+        let shared = crate::Shared::boxed();
+        let (slot, long) = (&shared.asks[0], [b'a'; MAX_NAME + 1]);
+        for last in [LastName::Followed, LastName::Added, LastName::Removed] {
+            for next in [None, Some((&long[..], last))] {
+                slot.show_path(Some((&long[1..], last)));
+                assert!(slot.take().is_none());
+                assert!(
+                    slot.shown_path().is_some_and(|shown| (shown.0.get(), shown.1) == (&long[1..], last))
+                );
+                slot.show_path(next);
+                assert!(slot.shown_path().is_none());
+            }
+        }
     }
 }

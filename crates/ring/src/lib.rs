@@ -16,7 +16,7 @@ mod shared;
 mod steps;
 mod writer;
 
-pub use crate::asks::{ASKS, Ask, AskSlot, Outcome, PROBE_PREFIX, Question, Stat, Wish};
+pub use crate::asks::{ASKS, Ask, AskSlot, LastName, Outcome, PROBE_PREFIX, Question, Stat, Wish};
 pub use crate::call::{Call, Record, SetTime};
 pub use crate::file::{Cost, File, Maker};
 pub use crate::shared::{Gate, HUGE_PAGE, LeaseSlot, Name, PAGE, Shared, Swap, Terms};

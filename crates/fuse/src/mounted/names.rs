@@ -35,7 +35,7 @@ impl Mounted {
         }
         let is_last = !matches!(name, b"." | b"..")
             && self.whole_paths.may_pay(&self.node, dir, name)
-            && !Box::pin(self.whole_paths.lock(&self.node, asker, dir, name)).await;
+            && !Box::pin(self.whole_paths.lock(&self.node, &self.rings, asker, dir, name)).await;
         let found = self.look_up_one(asker, dir, name).await;
         let entry = found.as_ref().ok().map(|found| Entry { ino: found.ino, file_type: found.file_type });
         if !matches!(name, b"." | b"..") {

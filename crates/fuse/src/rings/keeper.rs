@@ -17,7 +17,7 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{futex, gettid};
 use shoal_env::Lane;
 use shoal_node::{Node, Owner, Ring};
-use shoal_ring::{ASKS, Shared};
+use shoal_ring::{ASKS, AskSlot, Shared};
 
 use super::memory::Memory;
 use super::remounts::Remounts;
@@ -86,15 +86,12 @@ impl Program {
         asker.uid == self.user.uid && is_its() == 0 && !has_exited(&self.process)
     }
 
-    /// Whether a request is from a thread of its that holds a slot for asks.
-    pub fn is_on_a_line(&self, asker: Asker) -> bool {
-        let mut threads =
-            self.shared().asks.iter().map(|slot| slot.thread.load(SeqCst)).filter(|it| *it != 0);
-        let number =
-            || if self.has_our_numbers { Some(asker.thread) } else { Thread(asker.thread).own_number() };
-        threads.clone().next().is_some()
-            && self.is(asker)
-            && number().is_some_and(|number| threads.any(|thread| thread == number))
+    /// The slot for asks that a request's thread holds, if it is one of its threads.
+    pub fn line_of(&self, asker: Asker) -> Option<&AskSlot> {
+        let mut held = self.shared().asks.iter().filter(|slot| slot.thread.load(SeqCst) != 0).peekable();
+        (held.peek().is_some() && self.is(asker)).then_some(())?;
+        let number = if self.has_our_numbers { asker.thread } else { Thread(asker.thread).own_number()? };
+        held.find(|slot| slot.thread.load(SeqCst) == number)
     }
 
     /// Answers at once those that need no waiting. Says whether there were any.

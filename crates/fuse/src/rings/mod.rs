@@ -23,8 +23,9 @@ use parking_lot::Mutex;
 use rustix::net::{AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType, shutdown};
 use rustix::process::Pid;
 use shoal_format::Ino;
+use shoal_format::wire::Aim;
 use shoal_node::{Applicant, Error, FileType, New, Node, Owner};
-use shoal_ring::{Maker, PROBE_PREFIX, VERSION};
+use shoal_ring::{LastName, Maker, PROBE_PREFIX, VERSION};
 use tracing::debug;
 
 use self::door::Peer;
@@ -163,7 +164,19 @@ impl Rings {
 
     /// Whether the library has said that this thread's call shows no attributes. A program that lies misleads only itself.
     pub fn is_passing(&self, asker: Asker) -> bool {
-        self.programs.lock().iter().any(|program| program.is_on_a_line(asker))
+        self.programs.lock().iter().any(|program| program.line_of(asker).is_some())
+    }
+
+    /// The path that the library has said this thread's call is following (`whole_paths`).
+    pub fn shown_path(&self, asker: Asker) -> Option<(Vec<u8>, Aim)> {
+        let (path, last) =
+            self.programs.lock().iter().find_map(|program| program.line_of(asker)?.shown_path())?;
+        let aim = match last {
+            LastName::Followed => Aim::Read,
+            LastName::Added => Aim::Add,
+            LastName::Removed => Aim::Remove,
+        };
+        Some((path.get().to_vec(), aim))
     }
 }
 
