@@ -30,7 +30,7 @@ Across all threads, switching is 20%. With `--change-percent 0` a file took 158 
 
 1. **A race for credit.** The node moves the ring's head before it applies the calls, and renews the credit afterwards. A writer that ran out in between took that for final.
 2. **A shut gate** is waited for awake for 30 µs, and not for 32 spins. Then the naps double, since the keeper wakes the writer anyway. There were 10 to 44 naps for 1,000 files.
-3. **Fallbacks are on a line:** `open` with `O_EXCL`, making a placeholder real, and the check that a path doesn't end at a placeholder. `unlinkat` and opening a regular file no longer make that check, which walked the path a second time whenever another thread had a placeholder.
+3. **Fallbacks are on a line:** `open` with `O_EXCL`, opening a blank, making a placeholder real, and the check that a path doesn't end at a placeholder. `unlinkat` and opening a regular file no longer make that check, which walked the path a second time whenever another thread had a placeholder.
 4. **A line shows its path,** so the node asks for its locks without a look into `/proc` on another thread. It is only a hint, as that look was.
 
 **The cost:** handlers of signals wait during those calls too, as they do during `unlink`.

@@ -69,7 +69,7 @@ impl Process {
             Some(&mut Some((kept, _))) => (kept, None),
             _ => out_of_the_way(&place.open_base()?).map(|opened| (opened.number(), Some(opened)))?,
         };
-        let (new, blank) = self.open_blank((anchor, place.base), flags)?;
+        let (new, blank) = self.open_blank(link, (anchor, place.base), flags)?;
         // The C library writes to the standard descriptors without passing us.
         let fd = Some(onto.unwrap_or(new.number())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
         for number in [fd].into_iter().chain(opened.as_ref().map(Fd::number)) {

@@ -15,6 +15,7 @@ use shoal_ring::{BLANK_NAME, Directory, blank_of};
 use crate::descriptors::out_of_the_way;
 use crate::entry::Answer;
 use crate::fd::Fd;
+use crate::line::Line;
 use crate::memory::Path;
 use crate::place::{borrow, identify, leads_to};
 use crate::process::{Process, home};
@@ -55,7 +56,12 @@ impl Process {
     }
 
     /// A descriptor of some blank on the mount of `dir`, with the lowest free number.
-    pub fn open_blank(&mut self, (anchor, dir): (i32, Directory), flags: OFlags) -> Option<(Fd, Directory)> {
+    pub fn open_blank(
+        &mut self,
+        link: usize,
+        (anchor, dir): (i32, Directory),
+        flags: OFlags,
+    ) -> Option<(Fd, Directory)> {
         if let Some((kept, blank)) = self.kept.blank.filter(|(_, blank)| blank.mount == dir.mount) {
             let closes = flags.contains(OFlags::CLOEXEC);
             let copy = if closes { fcntl_dupfd_cloexec(borrow(kept), 0) } else { dup(borrow(kept)) };
@@ -67,6 +73,7 @@ impl Process {
         if self.kept.blank.is_some() {
             self.close_kept();
         }
+        let _line = Line::open(self.link(link).shared);
         let how = OFlags::PATH | flags & OFlags::CLOEXEC;
         let new =
             openat(borrow(anchor), Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;

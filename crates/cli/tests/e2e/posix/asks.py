@@ -80,11 +80,13 @@ def calls_that_fall_back_on_the_mount_ask_for_no_times():
         return status()["marks"].get("tally", 0)
 
     top, dice, counts = directory("top"), random.Random(SEED), {}
-    for _ in range(100):
-        checked(plain.mknod(f"{there(top)}/{dice.getrandbits(64):x}".encode(), 0o644, 0))
-        os.close(os.open(f"{top}/{dice.getrandbits(64):x}", NEW))
     write(f"{top}/old")
     handle, own = os.open(top, os.O_PATH), directory("own")
+
+    def take_turns() -> None:
+        for mount in M[1:]:
+            os.close(os.open(f"{dice.getrandbits(64):x}", NEW, dir_fd=handle))
+            checked(plain.mknod(f"{mount}/top/{dice.getrandbits(64):x}".encode(), 0o644, 0))
 
     def create() -> None:
         with fails("EEXIST"):
@@ -104,11 +106,13 @@ def calls_that_fall_back_on_the_mount_ask_for_no_times():
         kernel_stat(top)
 
     for call in create, make_real, beside_a_placeholder, stat:
+        for _ in range(5):
+            take_turns()
         before = tallies()
         for _ in range(20):
             call()
         counts[call.__name__] = tallies() - before
-    assert counts.pop("stat") > 0 and not any(counts.values()), counts
+    assert [name for name in counts if counts[name]] == ["stat"], counts
 
 
 def a_sandbox_that_forbids_directories_gets_none():

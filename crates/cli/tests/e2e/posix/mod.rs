@@ -334,7 +334,7 @@ scenarios! {
         random_calls_on_directories_give_what_local_ones_do: "--nodes 2 --servers 1",
         new_directories_take_one_wait_each_and_their_first_files_none: "--nodes 2 --servers 1",
         a_shared_directory_takes_any_name_and_keeps_exact_times: "--nodes 2 --servers 1",
-        calls_that_fall_back_on_the_mount_ask_for_no_times: "--nodes 2 --servers 1 --set lock_idle_time=1h",
+        calls_that_fall_back_on_the_mount_ask_for_no_times: "--nodes 6 --servers 1 --set lock_idle_time=1h",
         a_sandbox_that_forbids_directories_gets_none: "--nodes 2 --servers 1",
     }
     preload {
