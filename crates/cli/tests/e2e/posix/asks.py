@@ -75,6 +75,46 @@ def a_shared_directory_takes_any_name_and_keeps_exact_times():
     assert leased > 50, leased
 
 
+def calls_that_fall_back_on_the_mount_ask_for_no_times():
+    def tallies() -> int:
+        return status()["marks"].get("tally", 0)
+
+    top, dice, counts = directory("top"), random.Random(SEED), {}
+    write(f"{top}/old")
+    handle, own = os.open(top, os.O_PATH), directory("own")
+
+    def take_turns() -> None:
+        for mount in M[1:]:
+            os.close(os.open(f"{dice.getrandbits(64):x}", NEW, dir_fd=handle))
+            checked(plain.mknod(f"{mount}/top/{dice.getrandbits(64):x}".encode(), 0o644, 0))
+
+    def create() -> None:
+        with fails("EEXIST"):
+            os.open("old", NEW, dir_fd=handle)
+
+    def make_real() -> None:
+        os.read(fd := os.open(f"{dice.getrandbits(64):x}", NEW, dir_fd=handle), 1), os.close(fd)
+
+    def beside_a_placeholder() -> None:
+        fd, _ = fast(own)
+        os.close(os.open("old", os.O_RDONLY, dir_fd=handle)), os.close(os.open("old", os.O_PATH, dir_fd=handle))
+        with fails("ENOENT"):
+            os.unlink("missing", dir_fd=handle)
+        os.close(fd)
+
+    def stat() -> None:
+        kernel_stat(top)
+
+    for call in create, make_real, beside_a_placeholder, stat:
+        for _ in range(5):
+            take_turns()
+        before = tallies()
+        for _ in range(20):
+            call()
+        counts[call.__name__] = tallies() - before
+    assert [name for name in counts if counts[name]] == ["stat"], counts
+
+
 def a_sandbox_that_forbids_directories_gets_none():
     def confined():
         make_directory = 1 << 7
