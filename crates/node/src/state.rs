@@ -17,7 +17,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Descent, Listed, ReadAhead, RecentWalks, SectorCache};
+use crate::fs::{Descent, Listed, ReadAhead, RecentWalks, SectorCache, Turns};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Programs, Promises, Sizes, Tails};
@@ -131,6 +131,7 @@ pub struct State {
     pub recent_walks: RecentWalks,
     pub listed: Listed,
     pub descent: Descent,
+    pub turns: Turns,
     pub orphans: Orphans,
     pub snapshots: Snapshots,
     pub quotas: Quotas,
@@ -198,6 +199,7 @@ impl Core {
                 recent_walks: RecentWalks::default(),
                 listed: Listed::default(),
                 descent: Descent::default(),
+                turns: Turns::default(),
                 orphans: Orphans::default(),
                 snapshots: Snapshots::default(),
                 quotas: Quotas::default(),

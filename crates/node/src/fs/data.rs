@@ -177,10 +177,10 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Result<Option<Written>> {
-        let (began, mut has_earned_turn) = (self.core.env.now(), false);
+        let (began, mut has_waited, mut is_append) = (self.core.env.now(), false, false);
         let writing = self.change_data(ino, Effect::Adds, |txn, file| {
             let Some(offset) = place.offset(file.size, data.len())? else { return Ok(None) };
-            has_earned_turn = offset == file.size && txn.has_waited_for_lock();
+            (has_waited, is_append) = (txn.has_waited_for_lock(), offset == file.size);
             txn.touched_by = (file.mode & 0o6000 == 0).then_some((ino, crate::locks::ANY_WRITER));
             if drop_privileges {
                 file.drop_privileges();
@@ -196,8 +196,8 @@ impl Node {
             Ok(Some(Written { offset, is_tail_kept }))
         });
         let written = writing.await?;
-        if has_earned_turn {
-            streak::begin(&self.core, ino, self.core.env.now() - began);
+        if has_waited {
+            streak::begin(&self.core, ino, self.core.env.now() - began, is_append);
         }
         Ok(written)
     }

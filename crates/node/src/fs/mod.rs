@@ -50,4 +50,5 @@ pub use self::read::Reader;
 pub use self::rename::{Rename, rename};
 pub use self::sectors::SectorCache;
 pub use self::seek::Whence;
+pub use self::streak::Turns;
 pub use self::xattrs::Existing;

@@ -213,6 +213,44 @@ fn an_appender_and_a_reader_that_never_pause_both_get_on_and_few_appends_cost_a_
 }
 
 #[test]
+fn writers_of_alternate_records_that_never_pause_both_get_on_and_few_writes_cost_a_commit() {
+    play(0..4, streaming(), async |cluster, [even, odd]| {
+        const RECORD: u64 = 5000;
+        let ino = even.create(Ino::ROOT, "records", FileType::Regular).await.unwrap();
+        let (commits, clock) = (cluster.world.count(Mark::Commit), even.node.env());
+        let writing = [(0, &even), (1, &odd)].map(async |(first, writer)| {
+            let mut slowest = Duration::ZERO;
+            for record in (first..1000).step_by(2) {
+                let began = clock.now();
+                writer.write(ino, record * RECORD, noise(record, RECORD)).await.unwrap();
+                slowest = slowest.max(clock.now() - began);
+                clock.sleep(SECOND / 2000).await;
+            }
+            assert!(slowest < SECOND / 5, "{slowest:?}");
+        });
+        futures::future::join_all(writing).await;
+        let commits = cluster.world.count(Mark::Commit) - commits;
+        assert!(commits < 150, "{commits}");
+        odd.call(Op::Read { ino, offset: 0, len: 1000 * RECORD }).await.unwrap();
+    });
+}
+
+#[test]
+fn writers_that_wait_for_each_other_are_seldom_kept_waiting_by_a_turn() {
+    play(0..4, small(), async |_, writers: [_; 2]| {
+        let ino = writers[0].create(Ino::ROOT, "table", FileType::Regular).await.unwrap();
+        let mut turns = 0;
+        for writer in writers.iter().cycle().take(400) {
+            writer.write(ino, 0, noise(1, 100)).await.unwrap();
+            turns += u32::from(writer.node.has_turn(ino));
+            writer.node.env().sleep(SECOND / 2000).await;
+            writer.write(ino, 50, noise(2, 10)).await.unwrap();
+        }
+        assert!((1..30).contains(&turns), "{turns}");
+    });
+}
+
+#[test]
 fn a_sector_that_is_rewritten_in_its_place_after_it_was_sent_is_sent_again() {
     let mut shape = streaming();
     shape.settings.commit_data_bytes = 16 * MIB;
