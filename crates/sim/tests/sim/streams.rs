@@ -239,6 +239,9 @@ fn writers_of_alternate_records_that_never_pause_both_get_on_and_few_writes_cost
 fn writers_that_wait_for_each_other_are_seldom_kept_waiting_by_a_turn() {
     play(0..4, small(), async |_, writers: [_; 2]| {
         let ino = writers[0].create(Ino::ROOT, "table", FileType::Regular).await.unwrap();
+        // As for a mount's descriptors.
+        let opening = writers.iter().map(|writer| writer.node.begin_use(ino, shoal_node::Use::Writing));
+        let _uses = futures::future::try_join_all(opening).await.unwrap();
         let mut turns = 0;
         for writer in writers.iter().cycle().take(400) {
             writer.write(ino, 0, noise(1, 100)).await.unwrap();
