@@ -65,6 +65,39 @@ None was mended. Each is the price of a fix for a wrong answer.
 
 A ring could answer `stat` and `getxattr` of old files by lent steps, with one ask for each. That wasn't built: it needs a permit that only a reader can earn, and the present probe is a write.
 
+## Where the time goes
+
+**`stat` at depth 6 takes 8 requests, and that is no accident.** It took 2 only while committed directories' attributes were lent, which [could give stale answers](../bugs/W630-timeouts-that-stand-still.md).
+Names are still lent: it is one `LOOKUP` and seven `GETATTR`s.
+
+**Walks hardly wait for the cluster.** These ran once, in this order, on the node that hadn't written the tree, on four crowded cores. Waits are from `shoal_node_wait_seconds_total`.
+
+| | Seconds | Of which for locks and reads | Requests for locks and items |
+|---|---|---|---|
+| `du`, after `find` | 1.05 | 0.07 | 63 |
+| `ls -lR` | 5.57 | 1.05 | 157 |
+| `grep -r` | 3.99 | 0.05 | 48 |
+| `grep -r` again | 2.22 | 0.04 | 44 |
+| `chown -R` | 1.62 | 0.06, and 145 notices | 81 |
+
+The rest is the kernel's requests. On 32 idle cores `bench/count-requests.py` measured 45 to 87 µs for each, in six runs. The floor is [7 µs](../decisions/lone-callers-core.md), and even at that `ls -lR` would take 130 µs for a name.
+So no change within the node can bring these rows to three times ext4.
+
+The rest is from `bench/sharing.py` on four mounts, in those six runs, of [two builds](../decisions/writers-of-one-file.md) that don't differ here:
+
+| Each second | |
+|---|---|
+| Lines appended, each synced, with no other node | 439, 490, 393, 314, 266, 219 |
+| Lines appended while another node has the file open | 374, 412, 320, 272, 201, 190 |
+| 4 KiB files written, by one process on each node | 7,125; 6,806; 6,476; 5,457; 4,746; 4,805 |
+| Read by another node, in random order | 4,082; 3,813; 3,919; 2,953; 2,861; 2,242 |
+| Read again | 5,903; 5,838; 5,856; 4,514; 4,535; 4,046 |
+
+**A followed append costs a commit, and about a fifth more for its notice.** No timer is involved. To be ten times faster it would have to tell other kernels a size that isn't committed, which they show without asking, and which a crash could take back.
+
+**Reading others' small files is 0.47 to 0.61 times as fast as writing them,** where the aim was as fast. With all at hand it is 0.83 to 0.96.
+In one trace, about a quarter of the first reads asked the leader for a single name, though their node had its lock (`should_look_at`). Reading such a directory's leaves after a few of those is untried. The library and Python weren't measured.
+
 ## Archivers
 
 `bench/archivers`, on two such cores, once. µs for a file on ext4, by mount and under `shoal run`. The aim for the last is 1.5 times the first.
