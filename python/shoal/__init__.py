@@ -16,6 +16,6 @@ from ._native import QueryError, Search, __version__
 from ._node import Node
 from ._table import Table
 from ._values import Tags, Value
-from ._volume import CheckReport, Quota, Snapshot, Usage, Volume
+from ._volume import CheckReport, Moved, Quota, Snapshot, Usage, Volume
 
-__all__ = ["Backup", "Change", "Changes", "CheckReport", "Contents", "Mount", "Node", "QueryError", "Quota", "Search", "Snapshot", "Table", "Tags", "Usage", "Value", "Volume", "__version__"]
+__all__ = ["Backup", "Change", "Changes", "CheckReport", "Contents", "Mount", "Moved", "Node", "QueryError", "Quota", "Search", "Snapshot", "Table", "Tags", "Usage", "Value", "Volume", "__version__"]

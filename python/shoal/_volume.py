@@ -73,6 +73,15 @@ class Quota(NamedTuple):
     max_bytes: int | None
 
 
+class Moved(NamedTuple):
+    """What `release` or `stage` has done."""
+
+    files: int
+    bytes: int
+    #: The files that had to be left as they were, by path, each with the reason.
+    left: dict[str, str]
+
+
 class Volume(ABC, Generic[P]):
     """A `Mount` or a `Node`. Paths start at a Mount's directory, or at the volume's root. Threads may share one.
 
@@ -113,7 +122,7 @@ class Volume(ABC, Generic[P]):
     ) -> Table:
         """A row for each file that `search` would give. Call `to_pandas` or `to_arrow` on it.
 
-        A column is `path`, `@size`, `@mtime`, `@uid`, `@type`, `@name`, `@inode` or a tag's key. Paths are relative.
+        A column is `path`, `@size`, `@mtime`, `@uid`, `@type`, `@name`, `@offline`, `@inode` or a tag's key. Paths are relative.
         A tag whose values are all numbers becomes a column of numbers, unless `numbers` is false.
         """
         found = zip(columns, self._index().table(query, columns, self._under(under), limit, timeout), strict=True)
@@ -224,6 +233,19 @@ class Volume(ABC, Generic[P]):
         `rate` is the most bytes to read a second. Through a mount, only root may.
         """
         return CheckReport(*_native.check(self._index(), data, rate))
+
+    def release(self, query: str | Tags, *, under: AnyPath | None = None) -> Moved:
+        """Moves the data of the files that match to S3, and frees their blocks. Through a mount, only root may."""
+        return self._move_data(query, under, releases=True)
+
+    def stage(self, query: str | Tags = "@offline", *, under: AnyPath | None = None) -> Moved:
+        """Brings the data of the files that match back from S3, so that opening them doesn't wait."""
+        return self._move_data(query, under, releases=False)
+
+    def _move_data(self, query: str | Tags, under: AnyPath | None, *, releases: bool) -> Moved:
+        [(inodes, _)] = self._index().table(query, ["@inode"], self._under(under), None, None)
+        files, size, left = _native.move_data(self._index(), inodes, releases)
+        return Moved(files, size, {str(path): why for inode, why in left for path in self.paths(inode)})
 
     def create_snapshot(self, name: str) -> None:
         """Keeps all that any node has done to the whole volume so far. Through a mount, only root may."""

@@ -7,6 +7,7 @@ mod backup;
 mod batches;
 mod callback;
 mod changes;
+mod cold;
 mod conveyor;
 mod errors;
 mod fork;
@@ -30,6 +31,7 @@ mod _native {
     use crate::{
         backup::backup,
         changes::Changes,
+        cold::move_data,
         conveyor::Conveyor,
         errors::QueryError,
         import::import_tags,

@@ -9,6 +9,7 @@ mod change;
 mod changes;
 mod check;
 mod claim;
+mod cold;
 mod compact;
 mod daemon;
 mod du;
@@ -108,6 +109,12 @@ enum Command {
     Changes(changes::Changes),
     /// Make an ordinary directory equal to a fresh snapshot, copying only what has changed
     Backup(backup::Backup),
+    /// Copy files' data to S3, verify it, and free their blocks. Only root may
+    Release(cold::Files),
+    /// Bring released files' data back from S3, before they are opened
+    Stage(cold::Files),
+    /// Delete the objects in S3 that no file or snapshot needs any more. Only root may
+    Prune(cold::Prune),
     /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
     /// Watch all that live, with rates
@@ -178,6 +185,9 @@ impl Command {
             Command::Snapshot(snapshot) => snapshot.run(),
             Command::Changes(changes) => changes.run(),
             Command::Backup(backup) => backup.run(),
+            Command::Release(files) => files.release(),
+            Command::Stage(files) => files.stage(),
+            Command::Prune(prune) => prune.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
             Command::Compact(compact) => compact.run(),

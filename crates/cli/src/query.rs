@@ -31,6 +31,10 @@ pub struct Reading {
 }
 
 impl Wanted {
+    pub fn query(text: OsString) -> Self {
+        Self { arguments: vec![text], exact: false, query: true }
+    }
+
     pub fn read(&self) -> Result<Reading> {
         let mut texts: Vec<Vec<u8>> = self.arguments.iter().map(|text| text.as_bytes().to_vec()).collect();
         // No tag is one of these words, so this is one query that the shell has split.

@@ -62,6 +62,9 @@ pub struct Reach {
     pub stores: Vec<String>,
     #[command(flatten)]
     trust: Trust,
+    /// A TOML file with the S3 bucket for released files, and its keys [default: s3.toml beside --config]
+    #[arg(long, value_name = "FILE")]
+    s3: Option<PathBuf>,
     /// Change a setting, such as lease=2s
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
     settings: Vec<String>,
@@ -69,7 +72,7 @@ pub struct Reach {
 
 impl Reach {
     /// For a command that can be told of a volume in some other way, to list as conflicting with it.
-    pub const FLAGS: [&str; 6] = ["stores", "config", "keys", "no_tls", "copy", "settings"];
+    pub const FLAGS: [&str; 7] = ["stores", "config", "keys", "no_tls", "copy", "s3", "settings"];
 
     pub fn config(&self) -> Result<Config> {
         let nowhere = || {
@@ -85,6 +88,7 @@ impl Reach {
         if !self.stores.is_empty() {
             config.stores = self.stores.clone();
         }
+        config.s3 = self.s3.clone().or(config.s3);
         self.settings.iter().try_for_each(|assignment| config.settings.set(assignment))?;
         if config.stores.is_empty() { Err(nowhere()) } else { Ok(config) }
     }

@@ -11,6 +11,8 @@
 //! [settings]          # optional
 //! lease = "2s"
 //! ```
+//!
+//! `s3.toml` beside it describes [the bucket](shoal_s3) for released files.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +30,7 @@ use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::Settings;
 use shoal_format::status::Status;
+use shoal_node::Node;
 
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Config {
@@ -36,6 +39,8 @@ pub struct Config {
     pub keys: Option<PathBuf>,
     /// The copy that is meant, or `None` for the volume itself.
     pub copy: Option<String>,
+    /// The file that describes the bucket for released files. It need not exist.
+    pub s3: Option<PathBuf>,
     pub settings: Settings,
 }
 
@@ -70,7 +75,7 @@ impl Written {
         for (name, value) in self.settings {
             settings.set(&format!("{name}={}", unquoted(&value)))?;
         }
-        Ok(Config { stores: self.stores, keys, copy: self.copy, settings })
+        Ok(Config { stores: self.stores, keys, copy: self.copy, s3: Some(dir.join("s3.toml")), settings })
     }
 }
 
@@ -114,6 +119,17 @@ impl Config {
         let env = RealHost::start(threads, keys)?;
         let devices = self.devices(&env);
         Ok((env, devices))
+    }
+
+    /// Joins as a node that can reach the bucket.
+    pub async fn join(&self, env: &Env, devices: &[Arc<dyn Device>], name: &str) -> shoal_node::Result<Node> {
+        let node = Node::join(env, devices.into(), name, self.settings.clone()).await?;
+        if let Some(file) = self.s3.as_ref().and_then(|file| std::path::absolute(file).ok()) {
+            // A copy of a volume has a name, or else is a copied directory of `shoal up`.
+            let origin = format!("{}:{}", self.copy.as_deref().unwrap_or_default(), file.display());
+            node.attach_bucket(Arc::new(shoal_s3::S3::described_in(file)), origin.as_bytes());
+        }
+        Ok(node)
     }
 
     /// New ones, which have seen nothing yet.

@@ -6,6 +6,7 @@
 //! `biased`, `tokio::sync::watch`, and iterating over a `HashMap` with the default hasher. In return
 //! its futures can be polled on any thread, which lets the mount answer a request where it read it.
 
+mod bucket;
 mod frame;
 pub mod handshake;
 mod inheriting;
@@ -37,6 +38,7 @@ use shoal_format::Timestamp;
 use shoal_format::release::Release;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use bucket::Bucket;
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
 pub use inheriting::InheritingMutex;
 pub use keys::Keys;

@@ -18,6 +18,8 @@ use crate::scrub::Scrub;
 use crate::totals::Totals;
 use crate::{Malformed, codec};
 
+/// Files may be [released](crate::cold) to a bucket.
+pub const COLD: &str = "cold";
 /// Its state is the [`Release`] that made the volume, or to which it was last upgraded. Older ones are refused.
 pub const RELEASE: &str = "release";
 /// The volume has had the whole reserve that the leader's budget keeps. It is read-only until then.
@@ -36,7 +38,7 @@ pub const PARITY: &str = "parity";
 pub const TOTALS: &str = "totals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[COLD, FORFEITS, PARITY, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +83,7 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [FORFEITS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
+            [COLD, FORFEITS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
                 .map(|name| (name.into(), Bytes::new()))
                 .into(),
             totals,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, Malformed};
+use crate::cold::{self, Cold};
 use crate::filter::Stat;
 use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
 use crate::pieces::PIECE_BYTES;
@@ -68,6 +69,9 @@ pub struct Inode {
 }
 
 const LABEL_FIELD: u8 = 0;
+/// Ends a tail that has [`cold::FIELD`]. To a program that doesn't know that field the inode is then malformed, so it
+/// can't take the file for holes.
+const COLD_END: u8 = 0xff;
 
 /// Optional fields, which follow the rest of an inode's bytes to their end: each a number and some bytes, in order
 /// of number. An inode with none pays nothing. A [feature](crate::features) gives a number its meaning, and a field is
@@ -78,13 +82,16 @@ pub struct Tail(Vec<(u8, Vec<u8>)>);
 impl Tail {
     fn decode(mut bytes: &[u8]) -> Result<(Label, Self), Malformed> {
         let (mut label, mut fields, mut last) = (Label::PLAIN, Vec::new(), None);
-        while !bytes.is_empty() {
+        while !matches!(bytes, [] | [COLD_END]) {
             let ((number, value), rest) = codec::decode_front::<(u8, &[u8])>(bytes, "inode")?;
             if last.replace(number) >= Some(number) {
                 return Err(Malformed("inode"));
             } else if number == LABEL_FIELD {
                 label = codec::decode(value, "inode")?;
             } else {
+                if number == cold::FIELD {
+                    codec::decode::<Cold>(value, "inode")?;
+                }
                 fields.push((number, value.to_vec()));
             }
             bytes = rest;
@@ -151,11 +158,20 @@ impl<'a> Head<'a> {
 }
 
 /// An inode that is read where it lies, for a scan of millions.
-pub struct InodeRef<'a>(Stored<'a>);
+pub struct InodeRef<'a>(Stored<'a>, Option<Box<Cold>>);
 
 impl<'a> InodeRef<'a> {
     pub fn decode(inode: &'a [u8]) -> Result<Self, Malformed> {
-        Ok(Self(codec::decode_front(inode, "inode")?.0))
+        let (stored, tail) = codec::decode_front(inode, "inode")?;
+        if tail.last() != Some(&COLD_END) {
+            return Ok(Self(stored, None));
+        }
+        let cold = Tail::decode(tail)?.1.get(cold::FIELD).map(|field| codec::decode(field, "inode"));
+        Ok(Self(stored, cold.transpose()?))
+    }
+
+    pub fn cold(&self) -> Option<&Cold> {
+        self.1.as_deref()
     }
 
     pub fn head(&self) -> &Head<'a> {
@@ -171,7 +187,7 @@ impl<'a> InodeRef<'a> {
     pub fn stat(&self) -> Stat {
         let Stored { head: Head { file_type, uid, .. }, size, ctime, mtime_before, .. } = self.0;
         let mtime = (file_type != FileType::Directory).then_some(Timestamp(ctime.wrapping_sub(mtime_before)));
-        Stat { file_type, size, uid, mtime }
+        Stat { file_type, size, uid, mtime, is_offline: matches!(self.cold(), Some(Cold::Released { .. })) }
     }
 }
 
@@ -288,9 +304,11 @@ impl Inode {
         };
         let finish = |front: &[u8]| match &self.tail.0[..] {
             [] => use_bytes(front),
-            fields => use_bytes(
-                &fields.iter().fold(front.to_vec(), |bytes, field| codec::encode_onto(field, bytes)),
-            ),
+            fields => {
+                let mut bytes = fields.iter().fold(front.to_vec(), |bytes, field| codec::encode_onto(field, bytes));
+                bytes.extend(self.tail.get(cold::FIELD).map(|_| COLD_END));
+                use_bytes(&bytes)
+            }
         };
         if self.label == Label::PLAIN {
             return codec::with_encoded(&stored, finish);

@@ -7,6 +7,7 @@ pub mod accounts;
 pub mod block;
 pub mod catalog;
 pub mod codec;
+pub mod cold;
 pub mod extent;
 pub mod features;
 pub mod file_lock;

@@ -95,7 +95,7 @@ use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
 pub use crate::control::{
-    HeldSnapshot, change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search,
+    HeldSnapshot, change_quota, changes, counts, du, paths_of, prune, release, stage, query, query_after, quotas, retag, search,
     status,
 };
 use crate::linger::Linger;

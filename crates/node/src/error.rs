@@ -85,6 +85,9 @@ pub enum Error {
     Overtaken,
     #[error("{0}")]
     NoScratch(String),
+    /// A file can't be released, or its data can't be had from the bucket.
+    #[error("{0}")]
+    Cold(String),
     #[error(
         "another node has moved the file's end, and the kernel doesn't say what this call meant; make it again"
     )]
@@ -191,6 +194,7 @@ impl Error {
             | Error::ReadUnfinished
             | Error::Left
             | Error::NoScratch(_)
+            | Error::Cold(_)
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,
         }

@@ -9,6 +9,7 @@
 
 mod beats;
 mod changes;
+mod cold;
 mod commit;
 mod cut_off;
 mod damaged_data;
@@ -47,6 +48,7 @@ use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::wire::{Call, Hello, Purpose};
 use shoal_format::{Ino, Settings};
 
+pub use crate::cold::{Moved, Pruned};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{

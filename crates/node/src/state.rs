@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use shoal_disk::Volume;
@@ -40,6 +40,7 @@ pub struct Core {
     pub sectors: Arc<SectorCache>,
     pub ahead: ReadAhead,
     pub damaged_data: crate::damaged_data::DamagedData,
+    pub cold: OnceLock<Arc<crate::cold::Tier>>,
     /// If this is a view of a snapshot, what stands in for the leader.
     pub image: Option<Image>,
     pub state: InheritingMutex<State>,
@@ -208,6 +209,7 @@ impl Core {
             sectors,
             search_connections: Default::default(),
             damaged_data: Default::default(),
+            cold: OnceLock::new(),
             image,
             settings,
             volume,

@@ -55,7 +55,7 @@ pub async fn join(
     found.until_open(env, witness.as_ref(), |why| tracing::warn!("{why}")).await?;
     let Some(witness) = witness else {
         drop(found);
-        return Ok((Node::join(env, devices.into(), name, config.settings.clone()).await?, None));
+        return Ok((config.join(env, devices, name).await?, None));
     };
 
     // From here on the device holds its store to this disk.
@@ -69,7 +69,7 @@ pub async fn join(
         other => other,
     };
     bear(witness.refuse_old_disk(&*first).await)?;
-    let node = Node::join(env, devices.into(), name, config.settings.clone()).await?;
+    let node = config.join(env, devices, name).await?;
     // At once, since a node may leave again before its first chance otherwise. What goes wrong, `follow` meets too.
     let _ = env.timeout(FIRST_NOTE_TIME, witness.note(&*first)).await;
     let following = env.start(Lane::Bulk, {

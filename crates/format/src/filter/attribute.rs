@@ -20,10 +20,11 @@ pub enum Attribute {
     Uid,
     Type,
     Name,
+    Offline,
 }
 
 impl Attribute {
-    pub const ALL: [Self; 5] = [Self::Size, Self::Mtime, Self::Uid, Self::Type, Self::Name];
+    pub const ALL: [Self; 6] = [Self::Size, Self::Mtime, Self::Uid, Self::Type, Self::Name, Self::Offline];
 
     pub fn key(self) -> &'static str {
         match self {
@@ -32,6 +33,7 @@ impl Attribute {
             Self::Uid => "@uid",
             Self::Type => "@type",
             Self::Name => "@name",
+            Self::Offline => "@offline",
         }
     }
 
@@ -52,6 +54,7 @@ impl Attribute {
             Self::Uid => "@uid takes a user's number, which `id -u NAME` prints",
             Self::Type => "@type takes = or != and one of f, d, l, p, s, c and b",
             Self::Name => "@name takes = or != and a pattern, such as *.nc",
+            Self::Offline => "@offline stands alone, or takes = and true or false",
         }
     }
 
@@ -62,7 +65,7 @@ impl Attribute {
             Self::Mtime => return time::period(word),
             Self::Uid => text.parse::<u32>().ok()?.into(),
             Self::Size => parse_size(text)?.into(),
-            Self::Type | Self::Name => return None,
+            Self::Type | Self::Name | Self::Offline => return None,
         };
         Some(number..number + 1)
     }
@@ -127,6 +130,8 @@ pub struct Stat {
     pub uid: u32,
     /// `None` for a directory whose [stamps](crate::item::Stamp) haven't been read.
     pub mtime: Option<Timestamp>,
+    /// Some of its data is only in the bucket.
+    pub is_offline: bool,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -142,6 +147,7 @@ pub(super) enum Test {
     Within(Range<i128>),
     Type(FileType),
     Name(NamePattern),
+    Offline(bool),
 }
 
 impl Comparison {
@@ -153,6 +159,7 @@ impl Comparison {
             (Test::Within(moments), _) => Some(moments.contains(&time::moment_of(stat.mtime?))),
             (Test::Type(file_type), _) => Some(*file_type == stat.file_type),
             (Test::Name(pattern), _) => is_named(pattern),
+            (Test::Offline(is_offline), _) => Some(*is_offline == stat.is_offline),
         }
     }
 

@@ -174,11 +174,19 @@ impl Parser<'_> {
 
     fn attribute_comparison(&mut self, start: usize, attribute: Attribute) -> Result<Filter> {
         let after_key = self.since(start, attribute.usage());
-        let sign = self.comparison_sign().ok_or(after_key)?;
+        let sign = self.comparison_sign();
+        let is_alone = sign.is_none() && attribute == Attribute::Offline;
+        let sign = sign.or(is_alone.then_some("=")).ok_or(after_key)?;
         let (from, is_equation) = (self.start(), matches!(sign, "=" | "!="));
         let misused = self.unexpected(attribute.usage());
         let (test, spelling) = match attribute {
             _ if self.take(b"=") => return Err(self.since(from, "one `=` is enough")),
+            Attribute::Offline if is_alone => (Test::Offline(true), "=true".into()),
+            Attribute::Offline if is_equation => {
+                let word = self.word()?.unwrap_or_default();
+                let is_offline = str::from_utf8(&word).ok().and_then(|it| it.parse().ok()).ok_or(misused)?;
+                (Test::Offline(is_offline), format!("={is_offline}"))
+            }
             Attribute::Name if is_equation => {
                 let text = Some(self.words_and_stars()?).filter(|text| !text.is_empty()).ok_or(misused)?;
                 let spelling = format!("={}", Word(&text));

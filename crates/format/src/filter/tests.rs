@@ -207,7 +207,7 @@ fn an_argument_is_a_query_if_it_reads_as_one_and_otherwise_a_plain_tag() {
 #[test]
 fn which_attributes_each_condition_finds() {
     let mtime = Some(crate::Timestamp(1_577_836_799_999_999_999));
-    let stat = Stat { file_type: crate::inode::FileType::Regular, size: 1 << 20, uid: 1000, mtime };
+    let stat = Stat { file_type: crate::inode::FileType::Regular, size: 1 << 20, uid: 1000, mtime, is_offline: false };
     let holds = |query: &str| {
         let filter = Filter::from_argument(query.as_bytes()).unwrap();
         assert_eq!(Filter::parse(filter.to_string()).unwrap(), filter);

@@ -221,7 +221,7 @@ pub fn change_quota(dir: &Path, user: Option<u32>, change: shoal_node::LimitChan
 }
 
 /// Waits for work that has one answer at most.
-fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
+pub(super) fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
     let dir = open_directory(dir)?;
     Client::ask_at(dir, ask)?.into_answers().find(|told| !matches!(told, Ok(Told::Working))).transpose()
 }

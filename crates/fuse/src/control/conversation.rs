@@ -265,6 +265,11 @@ impl Conversation {
                     async move { own.change_quota(subject, change).await.map(|()| Told::Complete) };
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(changing)));
             }
+            Ask::Cold(request) => {
+                request.check(asker, top)?;
+                let work = request.answer(node.clone(), top, caller.await?).boxed();
+                self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
+            }
             Ask::Du => {
                 let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
                 let counting = async move { own.du(top, caller).await.map(Told::Amounts) };

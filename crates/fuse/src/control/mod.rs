@@ -8,6 +8,7 @@
 //! The client may be of a neighbouring release. It names a protocol before its [`Ask`], and tries an older one if that is refused.
 
 mod client;
+mod cold;
 mod conversation;
 mod covers;
 mod hold;
@@ -27,6 +28,7 @@ pub(crate) use self::client::explain_refusal;
 pub use self::client::{
     change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
 };
+pub use self::cold::{prune, release, stage};
 pub use self::conversation::Conversation;
 pub use self::hold::HeldSnapshot;
 pub use self::seats::Seats;
@@ -64,6 +66,7 @@ enum Ask {
     Quotas,
     /// A user's, or else the directory's.
     ChangeQuota(Option<u32>, shoal_node::LimitChange),
+    Cold(cold::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +103,8 @@ enum Told {
     Amounts(shoal_node::ByUser),
     Held(Box<Snapshot>),
     Quotas(Vec<shoal_node::ListedQuota>),
+    Moved(shoal_node::Moved),
+    Pruned(shoal_node::Pruned),
 }
 
 impl Told {

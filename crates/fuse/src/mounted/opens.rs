@@ -134,7 +134,7 @@ impl Mounted {
         let account = asker.account();
         self.check_room(account, Some(ino), flags)?;
         let _using = self.begin_use(ino, flags).await?;
-        self.node.open(ino).await?;
+        self.node.open_staging_by(ino, || self.stage_for(asker, ino, flags)).await?;
         self.before_opening(ino, flags).await;
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
         let (handle, needs_recount) = self.new_handle(account, asker.thread, ino, flags);
@@ -150,6 +150,16 @@ impl Mounted {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
         Ok((handle, self.lend_twin(ino, handle, asker.thread, None).await?))
+    }
+
+    /// For an `open` of a released file. The kernel doesn't say whether it will truncate, which one that only writes mostly does.
+    async fn stage_for(&self, asker: Asker, ino: Ino, flags: i32) -> Result<()> {
+        let overwrites = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_WRONLY;
+        let may_wait = flags & libc::O_NONBLOCK == 0 && !outside::is_calling(asker.thread);
+        if overwrites || !may_wait || self.terms.options.restrictions.ro {
+            return Ok(());
+        }
+        crate::killed::unless_killed(self.node.env(), asker.thread, self.node.stage_to_open(ino)).await
     }
 
     /// If this fails, the handle is closed.

@@ -86,7 +86,7 @@ impl File {
     fn attr_with_stores(&self, state: &State) -> Attr {
         let (stored, all) = (self.stored_attr(), self.size.div_ceil(SECTOR));
         // A file that lives in its inode may have no sector set aside.
-        let is_small = self.sectors == 0 && self.size <= state.settings.inline_data_bytes;
+        let is_small = self.fits_inode(state, self.size);
         let holes = if is_small { all } else { state.purse.holes.true_holes_within(self.ino, &(0..all)) };
         let holes = holes + u64::from(state.is_on_credit(self.ino));
         // A `write` may have filled some of them since.
@@ -104,7 +104,7 @@ impl File {
             rdev: self.rdev,
             size: self.size,
             // Tools take a file that uses no blocks for one big hole.
-            bytes_used: self.sectors * SECTOR + (self.inline.len() as u64).next_multiple_of(512),
+            bytes_used: self.sectors * SECTOR + (self.inline.len() as u64 + u64::from(self.is_offline())).next_multiple_of(512),
             atime: self.atime,
             mtime: self.mtime,
             ctime: self.ctime,
@@ -261,13 +261,27 @@ impl Node {
         self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(is_awaited)).await
     }
 
-    /// Keeps a file readable, even once it has no name, until [`Node::close`].
+    /// Keeps a file readable, even once it has no name, until [`Node::close`]. One that was released is staged.
     pub async fn open(&self, ino: Ino) -> Result<()> {
-        let opening = self.core.transact(Effect::Reads, |txn| {
-            File::load_to_open(txn, ino)?;
-            txn.open(ino)
-        });
-        opening.await
+        self.open_staging_by(ino, || self.stage_to_open(ino)).await
+    }
+
+    /// The same, with `stage` called first if the file is offline. It need not do anything.
+    pub async fn open_staging_by<F>(&self, ino: Ino, stage: impl FnOnce() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let open = |even_offline: bool| {
+            self.core.transact(Effect::Reads, move |txn| {
+                let may_open = !File::load_to_open(txn, ino)?.is_offline() || even_offline;
+                if may_open { txn.open(ino).map(|()| true) } else { Ok(false) }
+            })
+        };
+        if !open(false).await? {
+            Box::pin(stage()).await?;
+            open(true).await?;
+        }
+        Ok(())
     }
 
     /// Opens a file once more that is open already.

@@ -3,6 +3,7 @@
 //! A small file is in its inode. A larger one is in sectors, each written once and pointed to from a
 //! span; changing any byte of one writes a new one. Invariant: what is stored past the end of a file
 //! is zeros, except for the spans that a truncation has yet to trim, and it can't grow until they are.
+//! A missing sector is zeros too, unless it is [offline](shoal_format::cold).
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ use shoal_format::limits::{MAX_FILE_SIZE, SECTOR, SPAN_BYTES, SPAN_SECTORS};
 use shoal_format::status::FileSector;
 
 use super::File;
+use crate::state::State;
 use crate::txn::{Step, Txn};
 use crate::{Error, Result};
 
@@ -33,6 +35,11 @@ impl File {
         }
     }
 
+    /// Whether its bytes up to `end` would be kept in its inode.
+    pub fn fits_inode(&self, state: &State, end: u64) -> bool {
+        self.sectors == 0 && end <= state.settings.inline_data_bytes && !self.is_offline()
+    }
+
     pub fn span(&self, txn: &Txn, index: u64) -> Step<Span> {
         Ok(txn.decode(&Key::span(self.ino, index), Span::decode)?.unwrap_or_default())
     }
@@ -48,7 +55,8 @@ impl File {
         }
         let end = end_of(offset, data.len() as u64)?;
         self.size = self.size.max(end);
-        if self.sectors == 0 && end <= txn.state.settings.inline_data_bytes {
+        if self.fits_inode(txn.state, end) {
+            self.depart_from_replica(0..u64::MAX);
             let len = self.inline.len().max(end as usize);
             self.inline.resize(len, 0);
             self.inline[offset as usize..end as usize].copy_from_slice(data);
@@ -76,6 +84,7 @@ impl File {
             return Ok(());
         }
         let sectors = offset / SECTOR..end.div_ceil(SECTOR);
+        self.depart_from_replica(0..u64::MAX);
         txn.reserve_sectors(sectors.end - sectors.start)?;
         for index in offset / SPAN_BYTES..end.div_ceil(SPAN_BYTES) {
             let mut span = self.span(txn, index)?;
@@ -89,7 +98,7 @@ impl File {
                         Some(old) => {
                             BytesMut::from(&txn.sector(FileSector { ino: self.ino, number, ptr: old })?[..])
                         }
-                        None => BytesMut::zeroed(SECTOR as usize),
+                        None => self.missing_sector(txn, number, &part)?,
                     };
                     whole[(part.start - start) as usize..][..sector.len()].copy_from_slice(&sector);
                     sector = whole.freeze();
@@ -107,7 +116,18 @@ impl File {
         Ok(())
     }
 
-    /// Zeroes `bytes`, which lie within one sector.
+    /// What a sector that no span has holds, apart from the bytes that are about to be `written`.
+    fn missing_sector(&self, txn: &Txn, number: u64, written: &Range<u64>) -> Step<BytesMut> {
+        let mut whole = BytesMut::zeroed(SECTOR as usize);
+        let offline = self.offline_within(number * SECTOR..(number + 1) * SECTOR);
+        // So the write-back of a file's last page doesn't depend on the bucket.
+        if !offline.is_empty() && (written.start > offline.start || written.end < offline.end) {
+            self.each_offline_sector(txn, number..number + 1, |_, sector| whole.copy_from_slice(&sector))?;
+        }
+        Ok(whole)
+    }
+
+    /// Zeroes `bytes`, which lie within one sector, and aren't offline.
     fn zero(&mut self, txn: &mut Txn, bytes: Range<u64>) -> Step<()> {
         let is_stored = |span: Span| span.0[(bytes.start / SECTOR % SPAN_SECTORS) as usize].is_some();
         if bytes.is_empty() || self.sectors == 0 || !is_stored(self.span(txn, bytes.start / SPAN_BYTES)?) {
@@ -118,7 +138,7 @@ impl File {
 
     /// Frees one step's worth of the sectors with these numbers. Gives the number to go on from, if
     /// there may be more.
-    fn free_sectors(&mut self, txn: &mut Txn, numbers: Range<u64>) -> Step<Option<u64>> {
+    pub fn free_sectors(&mut self, txn: &mut Txn, numbers: Range<u64>) -> Step<Option<u64>> {
         if self.sectors == 0 || numbers.is_empty() {
             return Ok(None);
         }
@@ -154,6 +174,7 @@ impl File {
     /// The new size holds at once, however much there is to free.
     pub fn resize(&mut self, txn: &mut Txn, size: u64) -> Step<()> {
         self.check_regular()?;
+        self.depart_from_replica(0..size);
         if std::mem::replace(&mut self.size, end_of(size, 0)?) <= size {
             return Ok(());
         }
@@ -165,6 +186,25 @@ impl File {
 
     /// One step of making `bytes` a hole. Gives the offset to go on from, if there may be more.
     pub fn punch(&mut self, txn: &mut Txn, bytes: Range<u64>) -> Step<Option<u64>> {
+        self.depart_from_replica(0..u64::MAX);
+        let offline = self.offline_within(bytes.clone());
+        if offline.is_empty() {
+            self.punch_online(txn, bytes)
+        } else if self.offline_within(bytes.end..u64::MAX).is_empty() {
+            self.depart_from_replica(0..bytes.start);
+            self.punch_online(txn, bytes)
+        } else if bytes.start < offline.start {
+            Ok(self.punch_online(txn, bytes.start..offline.start)?.or(Some(offline.start)))
+        } else {
+            // A hole would show the replica, so that is covered with zeros.
+            let end = offline.end.min(offline.start + WRITE_STEP as u64);
+            txn.state.check_room_to_add()?;
+            self.write_sectors(txn, offline.start, &vec![0; (end - offline.start) as usize].into())?;
+            Ok(Some(end).filter(|end| *end < bytes.end))
+        }
+    }
+
+    fn punch_online(&mut self, txn: &mut Txn, bytes: Range<u64>) -> Step<Option<u64>> {
         let in_inline = |offset: u64| offset.min(self.inline.len() as u64) as usize;
         let inline = in_inline(bytes.start)..in_inline(bytes.end);
         self.inline[inline].fill(0);

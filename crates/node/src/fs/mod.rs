@@ -45,7 +45,7 @@ pub use self::listing::Listing;
 pub use self::names::vacancy;
 pub use self::new::{New, Owner};
 pub use self::paths::RecentWalks;
-pub use self::read::Reader;
+pub use self::read::{Reader, each_sector};
 pub use self::rename::{Rename, rename};
 pub use self::sectors::SectorCache;
 pub use self::seek::Whence;

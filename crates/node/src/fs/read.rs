@@ -74,7 +74,7 @@ impl Plan {
 }
 
 /// Calls `visit` with each stored sector among `numbers`.
-fn each_sector(txn: &Txn, file: &File, numbers: Range<u64>, mut visit: impl FnMut(u64, Ptr)) -> Step<()> {
+pub fn each_sector(txn: &Txn, file: &File, numbers: Range<u64>, mut visit: impl FnMut(u64, Ptr)) -> Step<()> {
     if file.sectors == 0 || numbers.is_empty() {
         return Ok(());
     }
@@ -135,6 +135,9 @@ impl Core {
             first.resize(plan.bytes.end.min(SECTOR) as usize, 0);
             plan.sectors[0] = first.into();
         }
+        file.each_offline_sector(txn, numbers.clone(), |number, sector| {
+            plan.sectors[(number - numbers.start) as usize] = sector
+        })?;
         let at_hand =
             |ptr: Ptr| txn.state.items.unwritten(ptr.addr).cloned().or_else(|| self.sectors.get(ptr));
         each_sector(txn, &file, numbers.clone(), |number, ptr| {
@@ -269,7 +272,7 @@ impl Node {
                     }
                     if is_exclusive {
                         let file = File::load(txn, ino, Intent::Pass)?;
-                        is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
+                        is_in_inode = file.fits_inode(txn.state, file.size);
                         let holes = holes_within(txn, &file, &plan.bytes)?;
                         match txn.state.set_aside_for_pages(ino, &plan.bytes, &holes) {
                             Err(_) if is_in_inode && (is_refused || txn.state.news.room.adding == 0) => {

@@ -1,4 +1,4 @@
-//! Finding a file's holes, from its spans. A mapped hole that could have been stored to counts as data.
+//! Finding a file's holes, from its spans. A mapped hole that could have been stored to counts as data, and so does all that is offline.
 
 use shoal_format::item::Span;
 use shoal_format::key::range;
@@ -51,7 +51,7 @@ fn seek_step(
     }
     let may_be_dirty = txn.state.promises.may_be_dirty(ino);
     // A store to a file this small would go into its inode, so no sector is set aside for it.
-    let is_small = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
+    let is_small = file.fits_inode(txn.state, file.size);
     let has_first = !file.inline.is_empty() || is_small && may_be_dirty || txn.state.is_on_credit(ino);
     let mut stored = Vec::from_iter(has_first.then_some(0..1));
     let spans = txn.scan(&spans_from(ino, from), SEEK_STEP)?;
@@ -65,8 +65,10 @@ fn seek_step(
     }
     if may_be_dirty {
         stored.extend(txn.state.purse.holes.overlapping(ino, &(from / SECTOR..looked_to / SECTOR)));
-        stored.sort_by_key(|numbers| numbers.start);
     }
+    let offline = Some(file.offline_within(from..looked_to)).filter(|bytes| !bytes.is_empty());
+    stored.extend(offline.map(|bytes| bytes.start / SECTOR..bytes.end.div_ceil(SECTOR)));
+    stored.sort_by_key(|numbers| numbers.start);
     let stored = stored.into_iter().map(|numbers| (numbers.start * SECTOR, numbers.end * SECTOR));
     for (start, end) in stored.filter(|(start, _)| *start < file.size) {
         match whence {

@@ -95,6 +95,10 @@ impl Core {
         }
     }
 
+    pub async fn list_snapshots_anew(&self) -> Result<Vec<Snapshot>> {
+        self.manage_snapshots(Request::List).await
+    }
+
     async fn snapshot_list(&self) -> Result<Arc<[Snapshot]>> {
         loop {
             let cached = |state: &mut State| {

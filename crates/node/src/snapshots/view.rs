@@ -39,6 +39,7 @@ impl Core {
             sectors,
             Some(image),
         );
+        self.cold.get().inspect(|tier| _ = view.cold.set(Arc::clone(tier)));
         view.with(|state| {
             let all = Granted {
                 range: range::all(),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use shoal_env::Instant;
+use shoal_format::cold::Chunk;
 use shoal_format::lock::Intent;
 use shoal_format::status::FileSector;
 use shoal_format::wire::News;
@@ -27,6 +28,8 @@ pub enum Miss {
     Locks(Vec<(KeyRange, Intent)>),
     Items(KeyRange, Reach),
     Sector(FileSector),
+    /// Of a released file. They never change, so no lock is kept for them.
+    Chunks(Vec<Chunk>),
     Space(Shortfall),
     Inodes,
     /// The open set is full, or the backlog is at its hard limit.
@@ -56,7 +59,7 @@ impl Miss {
         match self {
             Miss::Lease => Cause::Lease,
             Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) => Cause::Lock,
-            Miss::Items(..) | Miss::Sector(_) => Cause::Read,
+            Miss::Items(..) | Miss::Sector(_) | Miss::Chunks(_) => Cause::Read,
             Miss::Space(_) | Miss::Inodes | Miss::Quota => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
             Miss::Room | Miss::Pace(_) => Cause::Backlog,

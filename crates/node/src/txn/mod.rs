@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use shoal_env::Instant;
+use shoal_format::cold::Chunk;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
@@ -260,6 +261,11 @@ impl Txn<'_> {
             .or_else(fetched)
             .or_else(|| self.op.core.sectors.get(ptr));
         found.map_or_else(|| Miss::Sector(sector).stop(), Ok)
+    }
+
+    /// If this operation has fetched it.
+    pub fn chunk(&self, chunk: Chunk) -> Option<&Bytes> {
+        self.op.chunks.get(&chunk)
     }
 
     /// Makes sure that so many calls of [`Txn::write_sector`] will find space.

@@ -13,6 +13,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use shoal_env::Instant;
+use shoal_format::cold::Chunk;
 use shoal_format::key::range;
 use shoal_format::lock::Need;
 use shoal_format::status::FileSector;
@@ -45,6 +46,7 @@ pub struct Op<'a> {
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
+    pub chunks: BTreeMap<Chunk, Bytes>,
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
@@ -84,6 +86,7 @@ enum Wait {
     GrantOrTurn(Answer, Ino),
     Fill(Box<Fill>),
     Sector(FileSector),
+    Chunks(Vec<Chunk>),
     Space(Shortfall),
     Inodes,
     Room,
@@ -203,6 +206,7 @@ impl<'a> Op<'a> {
             passes_queue: false,
             among: &[],
             sectors: Vec::new(),
+            chunks: BTreeMap::new(),
             damaged: None,
             looked_at: None,
             fills: 0,
@@ -276,6 +280,7 @@ impl<'a> Op<'a> {
             }
             Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
             Miss::Sector(sector) => Wait::Sector(sector),
+            Miss::Chunks(chunks) => Wait::Chunks(chunks),
             Miss::Lease => Wait::Lease,
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
@@ -369,6 +374,7 @@ impl<'a> Op<'a> {
                 self.sectors.extend(read?.into_iter().flatten().map(|sector| (ptr, sector)));
                 Ok(())
             }
+            Wait::Chunks(chunks) => Box::pin(core.read_chunks(chunks)).await.map(|read| self.chunks.extend(read)),
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
             Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,

@@ -22,7 +22,7 @@ use crate::{Error, Result, Row};
 const MAX_TITLE_BYTES: u64 = 1 << 16;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// Columns that `shoal search --csv` writes, and that are no tags.
-const ATTRIBUTES: [&str; 6] = ["@size", "@mtime", "@uid", "@type", "@name", "@inode"];
+const ATTRIBUTES: [&str; 7] = ["@size", "@mtime", "@uid", "@type", "@name", "@offline", "@inode"];
 
 #[derive(PartialEq)]
 enum Column {

@@ -61,6 +61,7 @@ impl Facts {
             Column::Attribute(Attribute::Mtime) => self.stat.mtime.map_or(Cell::Missing, Cell::Time),
             Column::Attribute(Attribute::Type) => Cell::Text(vec![self.stat.file_type.letter()]),
             Column::Attribute(Attribute::Name) => Cell::Text(name.to_vec()),
+            Column::Attribute(Attribute::Offline) => Cell::Text(self.stat.is_offline.to_string().into()),
             Column::Tag(wanted) => {
                 self.tag(wanted.key()).map_or(Cell::Missing, |tag| Cell::Text(tag.value()))
             }
@@ -93,7 +94,7 @@ impl Batch<'_> {
                 Tag::of_xattr(name, inode.xattrs.get(name).or_else(spilled)?)?.ok()
             };
             let Inode { file_type, size, uid, mtime, .. } = *inode;
-            let stat = Stat { file_type, size, uid, mtime: stamped.get(&ino).copied().or(Some(mtime)) };
+            let stat = Stat { file_type, size, uid, mtime: stamped.get(&ino).copied().or(Some(mtime)), is_offline: inode.is_offline() };
             let facts = Facts {
                 ino,
                 stat,
@@ -132,7 +133,7 @@ impl Batch<'_> {
             let (_, inode) = self.whole(ino).filter(|(known, _)| known.rights().read)?;
             let inline = inode.xattrs.iter().map(|(name, _)| key_of(name));
             let tags = Vec::from_iter(inline.chain(spilled.remove(&ino).unwrap_or_default()).flatten());
-            let stat = Stat { file_type: inode.file_type, size: inode.size, uid: inode.uid, mtime: None };
+            let stat = Stat { file_type: inode.file_type, size: inode.size, uid: inode.uid, mtime: None, is_offline: inode.is_offline() };
             (!tags.is_empty()).then_some(Facts { ino, stat, tags: Some(tags) })
         };
         Ok(inos.iter().map(facts).collect())

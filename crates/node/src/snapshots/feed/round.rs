@@ -10,6 +10,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use roaring::RoaringTreemap;
+use shoal_format::cold::Cold;
 use shoal_format::inode::Inode;
 use shoal_format::inode::InodeRef;
 use shoal_format::item::Entry;
@@ -272,8 +273,11 @@ impl Delta {
     /// `None` if no more than its names have changed, and else whether its contents have.
     fn modification(&self, viewer: &Viewer, (old, new): (&Inode, &Inode)) -> Option<bool> {
         // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
-        let contents = (old.size, &old.inline) != (new.size, &new.inline)
-            || self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES));
+        let is_elsewhere = self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES))
+            || old.cold().and_then(Cold::offline) != new.cold().and_then(Cold::offline);
+        // Releasing and staging move the data, and unlike any write they leave `ctime` alone.
+        let is_only_moved = old.ctime == new.ctime && old.cold().or(new.cold()).is_some();
+        let contents = (old.size, &old.inline) != (new.size, &new.inline) || is_elsewhere && !is_only_moved;
         let has_new_time = match new.is_dir() {
             true if !viewer.query.directory_times => false,
             true => (old.mtime, old.ctime) != (new.mtime, new.ctime) || self.has_stamps,

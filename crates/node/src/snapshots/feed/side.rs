@@ -182,7 +182,7 @@ impl Side {
             tags.extend(value.and_then(|value| Tag::of_xattr(&name, &value)?.ok()));
         }
         let tags = self.allows(caller, &[Caller::READ], ino, inode).await?.then_some(tags);
-        let facts = Facts { ino, stat: Stat { file_type, size, uid, mtime: Some(mtime) }, tags };
+        let facts = Facts { ino, stat: Stat { file_type, size, uid, mtime: Some(mtime), is_offline: inode.is_offline() }, tags };
         Ok(facts.verdict(filter, |pattern| Some(links.iter().any(|(_, name)| pattern.matches(name))))
             == Some(true))
     }

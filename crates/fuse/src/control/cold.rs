@@ -1,0 +1,76 @@
+//! Releasing, staging and pruning through a mount. Both ends are here.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use shoal_format::Ino;
+use shoal_node::{Caller, Error, Moved, Node, Pruned};
+
+use super::client::outcome;
+use super::{Ask, MAX_PATHS, Told};
+use crate::owners::Asker;
+use crate::snapshots::is_in_snapshots;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    Release(Vec<Ino>),
+    Stage(Vec<Ino>),
+    Prune,
+}
+
+impl Request {
+    pub fn check(&self, asker: Asker, top: Ino) -> Result<(), Error> {
+        match self {
+            _ if is_in_snapshots(top) => Err(Error::Invalid("give a path outside `.snapshots`")),
+            Self::Release(inos) | Self::Stage(inos) if inos.len() > MAX_PATHS => Err(Error::Invalid("too many inodes")),
+            Self::Release(_) | Self::Prune if !asker.administers() => Err(Error::NotAdministrator),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn answer(self, node: Node, top: Ino, caller: Caller) -> Result<Told, Error> {
+        match self {
+            Self::Release(inos) => node.release(&inos).await.map(Told::Moved),
+            Self::Prune => node.prune().await.map(Told::Pruned),
+            Self::Stage(inos) => {
+                // Only what the caller can find from there.
+                let (mut search, mut found) = (node.paths_of(inos, top, caller.clone()), Vec::new());
+                while let Some(hits) = search.next().await? {
+                    found.extend(hits.into_iter().map(|hit| hit.ino));
+                    found.dedup();
+                }
+                node.stage(&found, &caller).await.map(Told::Moved)
+            }
+        }
+    }
+}
+
+fn move_all(dir: &Path, inos: &[Ino], request: fn(Vec<Ino>) -> Request) -> io::Result<Moved> {
+    let mut all = Moved::default();
+    for some in inos.chunks(MAX_PATHS) {
+        match outcome(dir, &Ask::Cold(request(some.to_vec())))? {
+            Some(Told::Moved(moved)) => all.add(moved),
+            _ => return Err(io::Error::other("the mount gave no answer")),
+        }
+    }
+    Ok(all)
+}
+
+/// As [`Node::release`], on the mount that `dir` is in.
+pub fn release(dir: &Path, inos: &[Ino]) -> io::Result<Moved> {
+    move_all(dir, inos, Request::Release)
+}
+
+/// As [`Node::stage`], for files beneath `dir`.
+pub fn stage(dir: &Path, inos: &[Ino]) -> io::Result<Moved> {
+    move_all(dir, inos, Request::Stage)
+}
+
+/// As [`Node::prune`].
+pub fn prune(dir: &Path) -> io::Result<Pruned> {
+    match outcome(dir, &Ask::Cold(Request::Prune))? {
+        Some(Told::Pruned(pruned)) => Ok(pruned),
+        _ => Err(io::Error::other("the mount gave no answer")),
+    }
+}

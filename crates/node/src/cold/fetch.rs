@@ -1,0 +1,102 @@
+//! Fetches chunks, and checks them. Nothing from a bucket reaches a file or a reader in any other way.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::Shared;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shoal_env::{Bucket, Env, Lane, Task};
+use shoal_format::block::VolumeId;
+use shoal_format::cold::{CHUNK_BYTES, Chunk};
+use tokio::sync::Semaphore;
+
+use crate::state::Core;
+use crate::{Error, Result};
+
+/// A file that is read in order has so many chunks on their way.
+pub const CHUNKS_AHEAD: usize = 8;
+const KEPT_CHUNKS: usize = 64;
+/// Each is in memory twice while it is verified.
+pub const OBJECTS_AT_ONCE: usize = 6;
+/// Of all the files that are being staged, whoever asked.
+const STAGED_CHUNKS_AT_ONCE: usize = 64;
+
+/// A node's way to the bucket, which its snapshots share.
+pub struct Tier {
+    env: Env,
+    pub(super) bucket: Arc<dyn Bucket>,
+    pub(super) volume: VolumeId,
+    pub(super) origin: u32,
+    pub(super) uploads: Semaphore,
+    pub(super) downloads: Semaphore,
+    /// For files that are read without being staged. The last to be used is last.
+    recent: Mutex<VecDeque<(Chunk, Fetch)>>,
+}
+
+type Fetch = Shared<Task<Result<Bytes>>>;
+
+impl Tier {
+    pub(super) fn new(core: &Core, bucket: Arc<dyn Bucket>, origin: &[u8]) -> Self {
+        Self {
+            env: core.env.clone(),
+            bucket,
+            volume: core.volume.id(),
+            origin: core.volume.id().checksum(origin) as u32,
+            uploads: Semaphore::new(OBJECTS_AT_ONCE),
+            downloads: Semaphore::new(STAGED_CHUNKS_AT_ONCE),
+            recent: Mutex::default(),
+        }
+    }
+
+    pub(super) fn fetch(&self, chunk: Chunk) -> Task<Result<Bytes>> {
+        let (bucket, volume) = (self.bucket.clone(), self.volume);
+        self.env.start(Lane::Bulk, async move {
+            let (name, stored) = chunk.place(volume);
+            let checked = bucket.get(name.clone(), stored).await.and_then(|stored| match stored.split_last_chunk() {
+                Some((data, sum)) if *sum == chunk.checksum(volume, data) => Ok(stored.slice_ref(data)),
+                _ => Err(format!("the object {name} has been altered")),
+            });
+            checked.inspect_err(|why| tracing::warn!("a released file can't be read: {why}")).map_err(Error::Cold)
+        })
+    }
+
+    /// Also says whether it had been asked for before.
+    fn fetch_through_cache(&self, chunk: Chunk) -> (Fetch, bool) {
+        let recent = &mut *self.recent.lock();
+        let known = recent.iter().position(|(held, _)| *held == chunk).and_then(|at| recent.remove(at));
+        let was_known = known.is_some();
+        let fetch = known.map_or_else(|| self.fetch(chunk).shared(), |(_, fetch)| fetch);
+        recent.push_back((chunk, fetch.clone()));
+        recent.drain(..recent.len().saturating_sub(KEPT_CHUNKS));
+        (fetch, was_known)
+    }
+
+    async fn read(&self, chunk: Chunk) -> Result<(Chunk, Bytes)> {
+        let bytes = chunk.bytes();
+        let precedes = |other: &Chunk| other.replica == chunk.replica && other.bytes().end == bytes.start;
+        if self.recent.lock().iter().any(|(other, _)| precedes(other)) {
+            let ahead = chunk.replica.chunks(bytes.end..bytes.start + CHUNKS_AHEAD as u64 * CHUNK_BYTES);
+            ahead.filter(|later| *later != chunk).for_each(|later| drop(self.fetch_through_cache(later)));
+        }
+        loop {
+            let (fetch, was_known) = self.fetch_through_cache(chunk);
+            let fetched = fetch.await;
+            if fetched.is_err() {
+                self.recent.lock().retain(|(held, _)| *held != chunk);
+            }
+            // An earlier failure may be long over.
+            if fetched.is_ok() || !was_known {
+                return Ok((chunk, fetched?));
+            }
+        }
+    }
+}
+
+impl Core {
+    pub async fn read_chunks(&self, chunks: Vec<Chunk>) -> Result<Vec<(Chunk, Bytes)>> {
+        let tier = self.tier()?;
+        stream::iter(chunks).map(|chunk| tier.read(chunk)).buffered(CHUNKS_AHEAD).try_collect().await
+    }
+}

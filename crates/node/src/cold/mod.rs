@@ -1,0 +1,115 @@
+//! Files whose data is in a bucket. See [`shoal_format::cold`] for what is stored.
+//!
+//! Staging is only for speed. A transaction that needs offline bytes asks [`File::offline_chunks`], and waits for them as
+//! for anything else that it lacks. So a descriptor, a mapping or a snapshot reads right whenever its file was released.
+
+mod fetch;
+mod prune;
+mod release;
+mod stage;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_env::Bucket;
+use shoal_format::Ino;
+use shoal_format::cold::Cold;
+use shoal_format::limits::SECTOR;
+
+pub use self::fetch::Tier;
+pub use self::prune::Pruned;
+use crate::fs::File;
+use crate::state::Core;
+use crate::txn::{Miss, Step, Txn};
+use crate::{Error, Node, Result};
+
+/// So many files wait for their locks, or their first chunks, side by side.
+const FILES_AT_ONCE: usize = 32;
+
+/// What became of the files that were to be released or staged. Those that needed nothing, or have been deleted, aren't counted.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    pub files: u64,
+    pub bytes: u64,
+    /// Those that were left as they were, each with the reason.
+    pub left: Vec<(Ino, String)>,
+}
+
+impl Moved {
+    pub fn add(&mut self, other: Moved) {
+        (self.files, self.bytes) = (self.files + other.files, self.bytes + other.bytes);
+        self.left.extend(other.left);
+    }
+
+    fn note(&mut self, ino: Ino, bytes: Result<u64>) {
+        match bytes {
+            Ok(0) | Err(Error::Stale) => {}
+            Ok(bytes) => self.add(Moved { files: 1, bytes, left: Vec::new() }),
+            Err(why) => self.left.push((ino, why.to_string())),
+        }
+    }
+}
+
+impl File {
+    /// The offline part of `bytes`, in pieces, each with its offset.
+    pub fn offline_chunks(&self, txn: &Txn, bytes: Range<u64>) -> Step<Vec<(u64, Bytes)>> {
+        let Some((replica, _)) = self.cold().and_then(Cold::offline) else { return Ok(Vec::new()) };
+        let (bytes, mut pieces) = (self.offline_within(bytes), Vec::new());
+        for chunk in replica.chunks(bytes.clone()) {
+            let Some(data) = txn.chunk(chunk) else {
+                return Miss::Chunks(replica.chunks(bytes).filter(|it| txn.chunk(*it).is_none()).collect()).stop();
+            };
+            let Range { start, end } = chunk.bytes();
+            let (from, to) = (bytes.start.max(start), bytes.end.min(end));
+            pieces.push((from, data.slice((from - start) as usize..(to - start) as usize)));
+        }
+        Ok(pieces)
+    }
+
+    /// Shows `visit` what those of these sectors hold that are offline, unless a span has them.
+    pub fn each_offline_sector(
+        &self,
+        txn: &Txn,
+        numbers: Range<u64>,
+        mut visit: impl FnMut(u64, Bytes),
+    ) -> Step<()> {
+        for (offset, mut data) in self.offline_chunks(txn, numbers.start * SECTOR..numbers.end * SECTOR)? {
+            for number in offset / SECTOR..(offset + data.len() as u64).div_ceil(SECTOR) {
+                let sector = data.split_to(data.len().min(SECTOR as usize));
+                let padding = vec![0; SECTOR as usize - sector.len()];
+                visit(number, if padding.is_empty() { sector } else { [&sector[..], &padding].concat().into() });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Core {
+    fn tier(&self) -> Result<&Arc<Tier>> {
+        let why = "this node has no S3 bucket; give it --s3 FILE, or put s3.toml beside its configuration file";
+        self.cold.get().ok_or_else(|| Error::Cold(why.into()))
+    }
+
+    /// Releasing and staging are chores, which a fence drops unnoticed: no program loses anything by that. So `work` is
+    /// done again until it has been committed by the incarnation that began it.
+    async fn durably<F: Future<Output = Result<Moved>>>(&self, work: impl Fn() -> F) -> Result<Moved> {
+        loop {
+            let who = self.wait(|state| state.life.as_ref().map(|life| life.who)).await?;
+            let moved = work().await?;
+            self.sync().await?;
+            if self.with(|state| state.is(who)) {
+                return Ok(moved);
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Says where released files' data is, before any snapshot is opened. Nodes of one volume give the same `origin`,
+    /// and those of a copy another: each prunes only what was released under its own.
+    pub fn attach_bucket(&self, bucket: Arc<dyn Bucket>, origin: &[u8]) {
+        self.core.cold.get_or_init(|| Arc::new(Tier::new(&self.core, bucket, origin)));
+    }
+}

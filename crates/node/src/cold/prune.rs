@@ -1,0 +1,79 @@
+//! Deletes the objects that no file needs, in the volume or in any snapshot.
+//!
+//! It takes no lock, and trusts no clock. An inode names its pack before any object of that exists, and no inode comes to
+//! name a pack later. So if an object is listed, and a snapshot taken *after that* doesn't name its pack, only earlier
+//! snapshots ever will.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use shoal_disk::recover::read_image;
+use shoal_format::cold::Pack;
+use shoal_format::inode::InodeRef;
+use shoal_format::snapshot::{Problem, Snapshot};
+use shoal_format::{ExtentSet, Kind};
+use shoal_tree::Scan;
+
+use super::FILES_AT_ONCE;
+use crate::{Error, Node, Result};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pruned {
+    pub objects: u64,
+    pub bytes: u64,
+}
+
+impl Node {
+    /// Deletes the objects that neither the volume nor any snapshot needs. It reads all their metadata.
+    pub async fn prune(&self) -> Result<Pruned> {
+        let tier = self.core.tier()?;
+        let list = || tier.bucket.list(Pack::directory(tier.volume)).map_err(Error::Cold);
+        let pack_of = |name: &str| Pack::of_object(tier.volume, name).filter(|it| it.origin == tier.origin);
+        let (mut listed, mut unused) = (list(), BTreeSet::new());
+        while let Some((name, _)) = listed.try_next().await? {
+            unused.extend(pack_of(&name));
+        }
+
+        let present = self.temporary_snapshot().await?;
+        let scanned = self.strike_named(&present.snapshot, &mut unused).await;
+        if scanned.is_err() && present.is_deleted().await? {
+            return Err(Problem::HoldLost.into());
+        }
+        scanned.map(|()| drop(present))?;
+        for snapshot in self.core.list_snapshots_anew().await? {
+            let scanned = self.strike_named(&snapshot, &mut unused).await;
+            // One that has been deleted meanwhile looks damaged, and needs nothing.
+            if scanned.is_err() && self.snapshots().await?.iter().any(|it| it.id == snapshot.id) {
+                scanned?;
+            }
+        }
+
+        let doomed = list().try_filter(|(name, _)| std::future::ready(pack_of(name).is_some_and(|it| unused.contains(&it))));
+        let delete = |(name, bytes)| async move { tier.bucket.delete(name).await.map(|()| bytes).map_err(Error::Cold) };
+        let (mut deleted, mut pruned) = (doomed.map_ok(delete).try_buffered(FILES_AT_ONCE).boxed(), Pruned::default());
+        while let Some(bytes) = deleted.try_next().await? {
+            pruned = Pruned { objects: pruned.objects + 1, bytes: pruned.bytes + bytes };
+        }
+        Ok(pruned)
+    }
+
+    /// Takes the packs that a snapshot names out of `unused`. Damage fails it.
+    async fn strike_named(&self, snapshot: &Snapshot, unused: &mut BTreeSet<Pack>) -> Result<()> {
+        if unused.is_empty() {
+            return Ok(());
+        }
+        let catalog = Box::pin(read_image(&self.core.volume, snapshot)).await?.0.catalog;
+        let mut scan = Scan::new(&self.core.volume, &catalog).await?;
+        while !unused.is_empty()
+            && let Some(items) = scan.next_batch().await?
+        {
+            for (_, inode) in items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
+                InodeRef::decode(inode)?.cold().and_then(|cold| cold.replica()).map(|it| unused.remove(&it.pack));
+            }
+            scan.pages = ExtentSet::default();
+            shoal_env::yield_now().await;
+        }
+        Ok(())
+    }
+}

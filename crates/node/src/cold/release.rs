@@ -1,0 +1,234 @@
+//! Moves files' data to the bucket. No lock is held while the bucket is waited for.
+//!
+//! 1. Each inode is marked as [`Cold::Copying`], and that is committed before any object exists (`prune` relies on it).
+//! 2. The objects are written, read back and compared.
+//! 3. An inode that still has its mark hasn't changed since the first step, whatever its times say. It is released.
+//! 4. Its sectors are freed, in steps. If that is cut short the file is whole, and releasing it again frees the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shoal_format::cold::{Chunk, Cold, OBJECT_BYTES, Pack, Replica};
+use shoal_format::inode::FileType;
+use shoal_format::limits::SECTOR;
+use shoal_format::lock::Intent;
+use shoal_format::{Ino, features};
+
+use super::fetch::OBJECTS_AT_ONCE;
+use super::{FILES_AT_ONCE, Moved};
+use crate::fs::File;
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Reader, Result};
+
+/// Holes are copied as zeros. So a file stays if it has more of them than this, and than [`SPARSEST`] times its data.
+const FEW_HOLES: u64 = 1 << 30;
+const SPARSEST: u64 = 16;
+
+/// The files of one pack.
+type Members = Vec<(Ino, Replica)>;
+/// Those that have dropped out, and why.
+type Failures = Mutex<BTreeMap<Ino, Error>>;
+
+fn changed() -> Error {
+    Error::Cold("it changed while it was being copied".into())
+}
+
+enum Need {
+    Nothing,
+    /// Of so many bytes.
+    Copying(u64),
+    Freeing(Replica),
+    /// Its data is partly on the disks and partly in the bucket.
+    Staging,
+}
+
+fn need_of(file: &File) -> Result<Need> {
+    let holes = file.size.saturating_sub(file.sectors * SECTOR);
+    Ok(match file.cold() {
+        _ if file.file_type != FileType::Regular || file.sectors == 0 || file.size == 0 => Need::Nothing,
+        Some(Cold::Released { replica, is_untouched: true, .. }) => Need::Freeing(replica),
+        Some(Cold::Released { .. }) => Need::Staging,
+        _ if holes > FEW_HOLES && holes / SPARSEST > file.sectors * SECTOR => {
+            return Err(Error::Cold("it is nearly all holes".into()));
+        }
+        _ => Need::Copying(file.size),
+    })
+}
+
+impl Node {
+    /// Copies these files' data to the bucket, verifies it, and frees their sectors. That is durable when this returns.
+    pub async fn release(&self, inos: &[Ino]) -> Result<Moved> {
+        self.core.tier()?;
+        if !self.status().await?.features.iter().any(|name| name == features::COLD) {
+            return Err(Error::Cold("this volume can't release files before `shoal upgrade`".into()));
+        }
+        let inos = BTreeSet::from_iter(inos.iter().copied());
+        self.core.durably(|| self.release_once(inos.clone())).await
+    }
+
+    async fn release_once(&self, inos: BTreeSet<Ino>) -> Result<Moved> {
+        let (mut moved, mut sizes) = (Moved::default(), Vec::new());
+        let survey = |ino| async move { (ino, self.survey(ino).await) };
+        let needs: Vec<_> = stream::iter(inos).map(survey).buffered(FILES_AT_ONCE).collect().await;
+        for (ino, need) in needs {
+            match need {
+                Ok(Need::Nothing) => {}
+                Ok(Need::Copying(size)) => sizes.push((ino, size)),
+                Ok(Need::Freeing(replica)) => moved.note(ino, self.free_released(ino, replica).await),
+                Ok(Need::Staging) => moved.note(ino, Err(changed())),
+                Err(why) => moved.note(ino, Err(why)),
+            }
+        }
+        // Once the bucket has failed no more is begun, but what is under way takes its marks off.
+        let failure = &Mutex::new(None);
+        let packs = stream::iter(self.pack(sizes)?).take_while(|_| std::future::ready(failure.lock().is_none()));
+        let mut outcomes = packs.map(|members| self.release_pack(members)).buffer_unordered(OBJECTS_AT_ONCE);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(some) => moved.add(some),
+                Err(why) => *failure.lock() = Some(why),
+            }
+        }
+        failure.lock().take().map_or(Ok(moved), Err)
+    }
+
+    async fn survey(&self, ino: Ino) -> Result<Need> {
+        let look = |txn: &mut Txn| Ok(need_of(&File::load(txn, ino, Intent::Read)?)?);
+        match self.core.transact(Effect::Reads, look).await? {
+            Need::Staging => self.stage_file(ino).await?,
+            need => return Ok(need),
+        };
+        self.core.transact(Effect::Reads, look).await
+    }
+
+    /// Small files share an object. A large one has a pack to itself.
+    fn pack(&self, sizes: Vec<(Ino, u64)>) -> Result<Vec<Members>> {
+        let (env, origin) = (&self.core.env, self.core.tier()?.origin);
+        let first_of_pack = |len| {
+            let random = u128::from(env.random()) << 64 | u128::from(env.random());
+            Replica { pack: Pack { origin, random }, offset: 0, len }
+        };
+        let (mut packs, mut shared) = (Vec::new(), Members::new());
+        for (ino, len) in sizes {
+            let next = shared.last().map(|(_, last)| Replica { offset: last.offset + last.stored_len(), len, ..*last });
+            match next {
+                _ if len > OBJECT_BYTES / 2 => packs.push(vec![(ino, first_of_pack(len))]),
+                Some(next) if next.offset + len <= OBJECT_BYTES => shared.push((ino, next)),
+                _ => packs.push(std::mem::replace(&mut shared, vec![(ino, first_of_pack(len))])),
+            }
+        }
+        Ok(packs.into_iter().chain([shared]).filter(|members| !members.is_empty()).collect())
+    }
+
+    async fn release_pack(&self, members: Members) -> Result<Moved> {
+        let failures = &Failures::default();
+        let mark = |(ino, replica)| async move {
+            if let Err(why) = self.mark(ino, replica).await {
+                failures.lock().insert(ino, why);
+            }
+        };
+        stream::iter(members.clone()).for_each_concurrent(FILES_AT_ONCE, mark).await;
+        self.core.sync().await?;
+
+        let objects = stream::iter(0..members[0].1.len.div_ceil(OBJECT_BYTES)).map(Ok);
+        let copied = &objects.try_for_each_concurrent(OBJECTS_AT_ONCE, |n| self.upload(&members, n, failures)).await;
+
+        let finish = |(ino, replica)| async move {
+            let failure = failures.lock().remove(&ino);
+            (ino, self.finish_release(ino, replica, failure.map_or(copied.clone(), Err)).await)
+        };
+        let (mut moved, mut outcomes) = (Moved::default(), stream::iter(members).map(finish).buffered(FILES_AT_ONCE));
+        while let Some((ino, outcome)) = outcomes.next().await {
+            moved.note(ino, outcome);
+        }
+        copied.clone().map(|()| moved)
+    }
+
+    /// Like deleting, releasing must work on a full volume.
+    async fn tidy_file<T>(&self, ino: Ino, step: impl Fn(&mut Txn, &mut File) -> Step<T>) -> Result<T> {
+        shoal_env::yield_now().await;
+        let tidying = self.core.transact(Effect::Tidies, |txn| {
+            let mut file = File::load(txn, ino, Intent::Write)?;
+            step(txn, &mut file)
+        });
+        tidying.await
+    }
+
+    async fn mark(&self, ino: Ino, replica: Replica) -> Result<()> {
+        let marking = self.tidy_file(ino, |txn, file| {
+            if !matches!(need_of(file)?, Need::Copying(size) if size == replica.len) {
+                return Err(changed().into());
+            }
+            file.set_cold(Some(Cold::Copying(replica)));
+            file.store(txn)
+        });
+        marking.await
+    }
+
+    /// Writes one object of a pack, and verifies it.
+    async fn upload(&self, members: &Members, number: u64, failures: &Failures) -> Result<()> {
+        let tier = self.core.tier()?;
+        let _turn = tier.uploads.acquire().await;
+        if failures.lock().len() == members.len() {
+            return Ok(());
+        }
+        let bytes = number * OBJECT_BYTES..(number + 1) * OBJECT_BYTES;
+        let chunks = members.iter().flat_map(|&(ino, replica)| replica.chunks(bytes.clone()).map(move |it| (ino, it)));
+        let reads = stream::iter(Vec::from_iter(chunks)).map(|(ino, chunk)| self.seal(ino, chunk, failures));
+        let object = Bytes::from(reads.buffered(FILES_AT_ONCE).collect::<Vec<_>>().await.concat());
+        let name = members[0].1.pack.object(tier.volume, number);
+        tier.bucket.put(name.clone(), object.clone()).await.map_err(Error::Cold)?;
+        if tier.bucket.get(name.clone(), 0..object.len() as u64).await.map_err(Error::Cold)? != object {
+            return Err(Error::Cold(format!("the object {name} reads back wrong, so its files were kept")));
+        }
+        Ok(())
+    }
+
+    /// A chunk as it is stored. If its file has dropped out, it only keeps the others in their places.
+    async fn seal(&self, ino: Ino, chunk: Chunk, failures: &Failures) -> Vec<u8> {
+        let (start, len) = (chunk.bytes().start, (chunk.bytes().end - chunk.bytes().start) as usize);
+        let read = self.read_parts(ino, start, len, Reader::Program).await;
+        let mut stored = Vec::with_capacity(len + size_of::<u64>());
+        read.iter().flatten().for_each(|part| stored.extend_from_slice(part));
+        if stored.len() != len {
+            failures.lock().entry(ino).or_insert(read.err().unwrap_or_else(changed));
+            stored.resize(len, 0);
+        }
+        stored.extend(chunk.checksum(self.core.volume.id(), &stored));
+        stored
+    }
+
+    /// Releases the file if it was `copied` and hasn't changed, and otherwise takes its mark off.
+    async fn finish_release(&self, ino: Ino, replica: Replica, copied: Result<()>) -> Result<u64> {
+        let releasing = self.tidy_file(ino, |txn, file| {
+            if file.cold() != Some(Cold::Copying(replica)) {
+                return Ok(copied.clone().and(Err(changed())));
+            }
+            // Other nodes have written their pages back, to give us the lock.
+            let verdict = match txn.state.promises.may_be_dirty(ino) {
+                true => Err(Error::Cold("it is mapped for writing".into())),
+                false => copied.clone(),
+            };
+            let released = Cold::Released { replica, offline: 0..replica.len, is_untouched: true };
+            file.set_cold(verdict.is_ok().then_some(released));
+            file.store(txn).map(|()| verdict)
+        });
+        releasing.await??;
+        self.free_released(ino, replica).await
+    }
+
+    async fn free_released(&self, ino: Ino, replica: Replica) -> Result<u64> {
+        let untouched = Some(Cold::Released { replica, offline: 0..replica.len, is_untouched: true });
+        let step = |txn: &mut Txn, file: &mut File| {
+            if file.cold() != untouched {
+                return Ok(false);
+            }
+            let is_more = file.free_sectors(txn, 0..u64::MAX / SECTOR)?.is_some();
+            file.store(txn).map(|()| is_more)
+        };
+        while self.tidy_file(ino, step).await? {}
+        Ok(replica.len)
+    }
+}

@@ -1,0 +1,103 @@
+//! Brings released files' data back to the disks, a chunk in each transaction. Anybody may go on where another stopped.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use shoal_format::Ino;
+use shoal_format::cold::{Chunk, Cold};
+use shoal_format::limits::SECTOR;
+use shoal_format::lock::Intent;
+use shoal_format::snapshot::Problem;
+
+use super::fetch::CHUNKS_AHEAD;
+use super::{FILES_AT_ONCE, Moved};
+use crate::fs::{ACCESS_ACL, File, each_sector};
+use crate::txn::{Effect, Step, Txn};
+use crate::{Caller, Error, Node, Result};
+
+impl Node {
+    /// Brings back those of these files that are offline. That is durable when this returns.
+    pub async fn stage(&self, inos: &[Ino], caller: &Caller) -> Result<Moved> {
+        let stage = |ino| async move { (ino, self.stage_for(ino, caller).await) };
+        let staging = self.core.durably(|| async {
+            let mut outcomes = stream::iter(inos.to_vec()).map(stage).buffer_unordered(FILES_AT_ONCE);
+            let mut moved = Moved::default();
+            while let Some((ino, outcome)) = outcomes.next().await {
+                moved.note(ino, outcome);
+                shoal_env::yield_now().await;
+            }
+            Ok(moved)
+        });
+        staging.await
+    }
+
+    async fn stage_for(&self, ino: Ino, caller: &Caller) -> Result<u64> {
+        let judging = self.core.transact(Effect::Reads, |txn| {
+            let file = File::load(txn, ino, Intent::Pass)?;
+            let may_read = caller.reads_everything
+                || caller.may(Caller::READ, &file, file.xattr(txn, ACCESS_ACL)?.as_deref());
+            Ok(may_read || !file.is_offline())
+        });
+        if judging.await? { self.stage_file(ino).await } else { Err(Error::Denied) }
+    }
+
+    /// Stages a file that is being opened. Where there is no room for it, it is read from the bucket instead.
+    pub async fn stage_to_open(&self, ino: Ino) -> Result<()> {
+        match self.stage_file(ino).await {
+            Ok(_) | Err(Error::NoSpace | Error::ReadOnly | Error::Snapshot(Problem::ReadOnly)) => Ok(()),
+            Err(why) => Err(why),
+        }
+    }
+
+    /// Gives how many bytes were offline.
+    pub(super) async fn stage_file(&self, ino: Ino) -> Result<u64> {
+        let look = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.cold().and_then(Cold::offline));
+        let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else { return Ok(0) };
+        let (tier, bytes) = (self.core.tier()?, offline.end - offline.start);
+        while !offline.is_empty() {
+            // In stretches, so that a huge file doesn't keep the others waiting for their turns.
+            let chunks = Vec::from_iter(replica.chunks(offline.clone()).take(16 * CHUNKS_AHEAD));
+            let _turn = tier.downloads.acquire_many(chunks.len().min(CHUNKS_AHEAD) as u32).await;
+            let mut fetched = stream::iter(chunks.clone()).map(|chunk| tier.fetch(chunk)).buffered(CHUNKS_AHEAD);
+            for chunk in chunks {
+                let data = fetched.next().await.expect("there is one for each");
+                // Somebody else may be ahead of us, and its object gone.
+                if offline.contains(&chunk.bytes().start) {
+                    offline = self.core.transact(Effect::Adds, |txn| stage_chunk(txn, ino, chunk, &data)).await?;
+                }
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+/// Gives what is still offline in that chunk's replica.
+fn stage_chunk(txn: &mut Txn, ino: Ino, chunk: Chunk, data: &Result<Bytes>) -> Step<std::ops::Range<u64>> {
+    let mut file = File::load(txn, ino, Intent::Write)?;
+    let offline = file.cold().and_then(Cold::offline).filter(|(replica, _)| *replica == chunk.replica);
+    let Some((_, offline)) = offline else { return Ok(0..0) };
+    if offline.start != chunk.bytes().start {
+        return Ok(offline);
+    }
+    let bytes = file.offline_within(chunk.bytes());
+    let (first, data) = (bytes.start / SECTOR, data.clone()?.slice(..(bytes.end - bytes.start) as usize));
+    // Zeros become holes again, and what has been written since the release stays.
+    let mut is_wanted = Vec::from_iter(data.chunks(SECTOR as usize).map(|it| it.iter().any(|byte| *byte != 0)));
+    each_sector(txn, &file, first..bytes.end.div_ceil(SECTOR), |number, _| {
+        is_wanted[(number - first) as usize] = false
+    })?;
+    file.depart_from_replica(bytes.end..u64::MAX);
+    let mut from = 0;
+    for run in is_wanted.chunk_by(|a, b| a == b) {
+        let to = data.len().min(from + run.len() * SECTOR as usize);
+        if run[0] {
+            file.write_outside_inode(txn, bytes.start + from as u64, &data.slice(from..to))?;
+        }
+        from = to;
+    }
+    file.store(txn)?;
+    // It takes space as a write does, but is a chore: a node that has only read must outlast a fence.
+    if !txn.state.items.open.are_owed {
+        txn.afterwards(|state, _| state.items.open.are_owed = false, ino);
+    }
+    Ok(bytes.end..offline.end)
+}
