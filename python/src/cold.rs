@@ -18,7 +18,9 @@ pub fn move_data(index: &Bound<Index>, inodes: Vec<u64>, releases: bool) -> PyRe
     let moved = ask(
         index,
         move |mount| mover(mount, &same),
-        async move |node| if releases { node.release(&inos).await } else { node.stage(&inos, &Caller::ROOT).await },
+        async move |node| {
+            if releases { node.release(&inos).await } else { node.stage(&inos, &Caller::ROOT).await }
+        },
     )?;
     Ok((moved.files, moved.bytes, moved.left.into_iter().map(|(ino, why)| (ino.0, why)).collect()))
 }

@@ -23,7 +23,9 @@ const BATCH: usize = 4096;
 type Mover = fn(&Path, &[Ino]) -> io::Result<Moved>;
 
 #[derive(Args)]
-#[command(after_help = "It may be interrupted, and run again. Exits with 1 if any file had to be left as it was.")]
+#[command(
+    after_help = "It may be interrupted, and run again. Exits with 1 if any file had to be left as it was."
+)]
 pub struct Files {
     /// Files of a mount, or directories, which stand for all the files beneath them
     #[arg(required = true, value_name = "PATH")]
@@ -47,7 +49,8 @@ impl Files {
 
     fn run(self, mover: Mover, candidates: &str, [doing, done]: [&str; 2]) -> Result<()> {
         let wanted = self.query.clone().map(|text| Wanted::query(text).read()).transpose()?;
-        let filter = Filter::all(wanted.map(|it| it.filter).into_iter().chain([Filter::parse(candidates)?]).collect());
+        let filter =
+            Filter::all(wanted.map(|it| it.filter).into_iter().chain([Filter::parse(candidates)?]).collect());
         // Every path is looked at before any file is moved.
         let (mut dirs, mut files) = (Vec::new(), Vec::new());
         for given in &self.paths {
@@ -59,7 +62,11 @@ impl Files {
                 path.pop();
                 files.push((path, Ino(found.ino())));
             } else {
-                let wanted = if self.query.is_some() { "a directory, as --query needs" } else { "a file or a directory" };
+                let wanted = if self.query.is_some() {
+                    "a directory, as --query needs"
+                } else {
+                    "a file or a directory"
+                };
                 return Err(Exit::with(Exit::USAGE, format!("{} is not {wanted}", given.display())));
             }
         }
@@ -108,7 +115,9 @@ fn matches_after(dir: &Path, filter: &Filter, after: Ino) -> io::Result<Vec<Ino>
 
 fn name_of(dir: &Path, ino: Ino) -> String {
     let hit = shoal_fuse::paths_of(dir, [ino]).into_iter().flatten().flatten().flatten().next();
-    hit.map_or(format!("inode {ino}"), |hit| format!("{}/{}", dir.display(), shoal_format::path_text(&hit.path)))
+    hit.map_or(format!("inode {ino}"), |hit| {
+        format!("{}/{}", dir.display(), shoal_format::path_text(&hit.path))
+    })
 }
 
 fn counted(count: u64, noun: &str) -> String {
@@ -130,7 +139,9 @@ impl Prune {
         let pruned = Bar::during("Pruning", || shoal_fuse::prune(&self.mount));
         match pruned.map_err(|error| failure(&self.mount, &error))? {
             pruned if self.json => print_json(&pruned),
-            pruned => print(&format!("deleted {}, {}\n", counted(pruned.objects, "object"), ByteSize(pruned.bytes))),
+            pruned => {
+                print(&format!("deleted {}, {}\n", counted(pruned.objects, "object"), ByteSize(pruned.bytes)))
+            }
         }
     }
 }

@@ -136,7 +136,9 @@ impl Cold {
 
 impl Inode {
     pub fn cold(&self) -> Option<Cold> {
-        self.tail.get(FIELD).map(|field| codec::decode(field, "inode").expect("it was checked with the inode"))
+        self.tail
+            .get(FIELD)
+            .map(|field| codec::decode(field, "inode").expect("it was checked with the inode"))
     }
 
     pub fn set_cold(&mut self, cold: Option<Cold>) {

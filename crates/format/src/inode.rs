@@ -305,7 +305,8 @@ impl Inode {
         let finish = |front: &[u8]| match &self.tail.0[..] {
             [] => use_bytes(front),
             fields => {
-                let mut bytes = fields.iter().fold(front.to_vec(), |bytes, field| codec::encode_onto(field, bytes));
+                let mut bytes =
+                    fields.iter().fold(front.to_vec(), |bytes, field| codec::encode_onto(field, bytes));
                 bytes.extend(self.tail.get(cold::FIELD).map(|_| COLD_END));
                 use_bytes(&bytes)
             }

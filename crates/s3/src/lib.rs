@@ -21,7 +21,9 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider};
+use object_store::{
+    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use shoal_env::Bucket;
@@ -53,18 +55,26 @@ impl Description {
         let region = region.unwrap_or("us-east-1".into());
         let endpoint = endpoint.unwrap_or(format!("https://s3.{region}.amazonaws.com"));
         // The library panics at what it can't put in a request.
-        let is_name = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
+        let is_name = |text: &str| {
+            !text.is_empty() && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it))
+        };
         let is_key = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_graphic());
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-:/[]".contains(&byte);
-        let is_web = |url: url::Url| matches!(url.scheme(), "http" | "https") && endpoint.starts_with(&url[..url::Position::AfterHost]);
+        let is_web = |url: url::Url| {
+            matches!(url.scheme(), "http" | "https") && endpoint.starts_with(&url[..url::Position::AfterHost])
+        };
         if !is_name(&bucket) || !is_name(&region) {
             return Err("`bucket` and `region` take letters, digits, dots, dashes and underscores".into());
-        } else if !is_key(&access_key_id) || secret_access_key.is_empty() || !session_token.as_deref().is_none_or(is_key) {
+        } else if !is_key(&access_key_id)
+            || secret_access_key.is_empty()
+            || !session_token.as_deref().is_none_or(is_key)
+        {
             return Err("it needs an `access_key_id` and a `secret_access_key`, without spaces".into());
         } else if !endpoint.bytes().all(is_plain) || !endpoint.parse().is_ok_and(is_web) {
             return Err("`endpoint` must be like https://host:port, in lower case".into());
         }
-        let keys = AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: session_token };
+        let keys =
+            AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: session_token };
         let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
         AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
@@ -107,7 +117,8 @@ impl S3 {
     ) -> Result<T, String> {
         let own = self.clone();
         let requesting = async move {
-            let unusable = |why| format!("can't get the S3 bucket and its keys from {}: {why}", own.file.display());
+            let unusable =
+                |why| format!("can't get the S3 bucket and its keys from {}: {why}", own.file.display());
             request(own.client().map_err(unusable)?).await.map_err(|error| own.explain(error))
         };
         let (work, outcome) = requesting.remote_handle();
@@ -141,7 +152,9 @@ impl Bucket for S3 {
         let listing = self.request(|s3| async move { Ok(s3.list(Some(&directory.into())).try_chunks(1000)) });
         let pages = listing.map_ok(move |pages| {
             stream::try_unfold(pages, move |mut pages| {
-                self.request(|_| async move { Ok(pages.try_next().await.map_err(|it| it.1)?.map(|page| (page, pages))) })
+                self.request(|_| async move {
+                    Ok(pages.try_next().await.map_err(|it| it.1)?.map(|page| (page, pages)))
+                })
             })
         });
         let objects = pages.try_flatten_stream().map_ok(|page| stream::iter(page).map(Ok)).try_flatten();

@@ -23,7 +23,9 @@ impl Request {
     pub fn check(&self, asker: Asker, top: Ino) -> Result<(), Error> {
         match self {
             _ if is_in_snapshots(top) => Err(Error::Invalid("give a path outside `.snapshots`")),
-            Self::Release(inos) | Self::Stage(inos) if inos.len() > MAX_PATHS => Err(Error::Invalid("too many inodes")),
+            Self::Release(inos) | Self::Stage(inos) if inos.len() > MAX_PATHS => {
+                Err(Error::Invalid("too many inodes"))
+            }
             Self::Release(_) | Self::Prune if !asker.administers() => Err(Error::NotAdministrator),
             _ => Ok(()),
         }

@@ -54,11 +54,14 @@ impl Tier {
         let (bucket, volume) = (self.bucket.clone(), self.volume);
         self.env.start(Lane::Bulk, async move {
             let (name, stored) = chunk.place(volume);
-            let checked = bucket.get(name.clone(), stored).await.and_then(|stored| match stored.split_last_chunk() {
-                Some((data, sum)) if *sum == chunk.checksum(volume, data) => Ok(stored.slice_ref(data)),
-                _ => Err(format!("the object {name} has been altered")),
-            });
-            checked.inspect_err(|why| tracing::warn!("a released file can't be read: {why}")).map_err(Error::Cold)
+            let checked =
+                bucket.get(name.clone(), stored).await.and_then(|stored| match stored.split_last_chunk() {
+                    Some((data, sum)) if *sum == chunk.checksum(volume, data) => Ok(stored.slice_ref(data)),
+                    _ => Err(format!("the object {name} has been altered")),
+                });
+            checked
+                .inspect_err(|why| tracing::warn!("a released file can't be read: {why}"))
+                .map_err(Error::Cold)
         })
     }
 

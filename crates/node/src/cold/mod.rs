@@ -59,7 +59,8 @@ impl File {
         let (bytes, mut pieces) = (self.offline_within(bytes), Vec::new());
         for chunk in replica.chunks(bytes.clone()) {
             let Some(data) = txn.chunk(chunk) else {
-                return Miss::Chunks(replica.chunks(bytes).filter(|it| txn.chunk(*it).is_none()).collect()).stop();
+                return Miss::Chunks(replica.chunks(bytes).filter(|it| txn.chunk(*it).is_none()).collect())
+                    .stop();
             };
             let Range { start, end } = chunk.bytes();
             let (from, to) = (bytes.start.max(start), bytes.end.min(end));
@@ -79,7 +80,10 @@ impl File {
             for number in offset / SECTOR..(offset + data.len() as u64).div_ceil(SECTOR) {
                 let sector = data.split_to(data.len().min(SECTOR as usize));
                 let padding = vec![0; SECTOR as usize - sector.len()];
-                visit(number, if padding.is_empty() { sector } else { [&sector[..], &padding].concat().into() });
+                visit(
+                    number,
+                    if padding.is_empty() { sector } else { [&sector[..], &padding].concat().into() },
+                );
             }
         }
         Ok(())
@@ -88,7 +92,8 @@ impl File {
 
 impl Core {
     fn tier(&self) -> Result<&Arc<Tier>> {
-        let why = "this node has no S3 bucket; give it --s3 FILE, or put s3.toml beside its configuration file";
+        let why =
+            "this node has no S3 bucket; give it --s3 FILE, or put s3.toml beside its configuration file";
         self.cold.get().ok_or_else(|| Error::Cold(why.into()))
     }
 

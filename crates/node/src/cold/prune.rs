@@ -49,9 +49,13 @@ impl Node {
             }
         }
 
-        let doomed = list().try_filter(|(name, _)| std::future::ready(pack_of(name).is_some_and(|it| unused.contains(&it))));
-        let delete = |(name, bytes)| async move { tier.bucket.delete(name).await.map(|()| bytes).map_err(Error::Cold) };
-        let (mut deleted, mut pruned) = (doomed.map_ok(delete).try_buffered(FILES_AT_ONCE).boxed(), Pruned::default());
+        let doomed = list()
+            .try_filter(|(name, _)| std::future::ready(pack_of(name).is_some_and(|it| unused.contains(&it))));
+        let delete = |(name, bytes)| async move {
+            tier.bucket.delete(name).await.map(|()| bytes).map_err(Error::Cold)
+        };
+        let (mut deleted, mut pruned) =
+            (doomed.map_ok(delete).try_buffered(FILES_AT_ONCE).boxed(), Pruned::default());
         while let Some(bytes) = deleted.try_next().await? {
             pruned = Pruned { objects: pruned.objects + 1, bytes: pruned.bytes + bytes };
         }
@@ -69,7 +73,10 @@ impl Node {
             && let Some(items) = scan.next_batch().await?
         {
             for (_, inode) in items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
-                InodeRef::decode(inode)?.cold().and_then(|cold| cold.replica()).map(|it| unused.remove(&it.pack));
+                InodeRef::decode(inode)?
+                    .cold()
+                    .and_then(|cold| cold.replica())
+                    .map(|it| unused.remove(&it.pack));
             }
             scan.pages = ExtentSet::default();
             shoal_env::yield_now().await;

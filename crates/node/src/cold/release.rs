@@ -83,7 +83,8 @@ impl Node {
         }
         // Once the bucket has failed no more is begun, but what is under way takes its marks off.
         let failure = &Mutex::new(None);
-        let packs = stream::iter(self.pack(sizes)?).take_while(|_| std::future::ready(failure.lock().is_none()));
+        let packs =
+            stream::iter(self.pack(sizes)?).take_while(|_| std::future::ready(failure.lock().is_none()));
         let mut outcomes = packs.map(|members| self.release_pack(members)).buffer_unordered(OBJECTS_AT_ONCE);
         while let Some(outcome) = outcomes.next().await {
             match outcome {
@@ -112,7 +113,11 @@ impl Node {
         };
         let (mut packs, mut shared) = (Vec::new(), Members::new());
         for (ino, len) in sizes {
-            let next = shared.last().map(|(_, last)| Replica { offset: last.offset + last.stored_len(), len, ..*last });
+            let next = shared.last().map(|(_, last)| Replica {
+                offset: last.offset + last.stored_len(),
+                len,
+                ..*last
+            });
             match next {
                 _ if len > OBJECT_BYTES / 2 => packs.push(vec![(ino, first_of_pack(len))]),
                 Some(next) if next.offset + len <= OBJECT_BYTES => shared.push((ino, next)),
@@ -133,13 +138,15 @@ impl Node {
         self.core.sync().await?;
 
         let objects = stream::iter(0..members[0].1.len.div_ceil(OBJECT_BYTES)).map(Ok);
-        let copied = &objects.try_for_each_concurrent(OBJECTS_AT_ONCE, |n| self.upload(&members, n, failures)).await;
+        let copied =
+            &objects.try_for_each_concurrent(OBJECTS_AT_ONCE, |n| self.upload(&members, n, failures)).await;
 
         let finish = |(ino, replica)| async move {
             let failure = failures.lock().remove(&ino);
             (ino, self.finish_release(ino, replica, failure.map_or(copied.clone(), Err)).await)
         };
-        let (mut moved, mut outcomes) = (Moved::default(), stream::iter(members).map(finish).buffered(FILES_AT_ONCE));
+        let (mut moved, mut outcomes) =
+            (Moved::default(), stream::iter(members).map(finish).buffered(FILES_AT_ONCE));
         while let Some((ino, outcome)) = outcomes.next().await {
             moved.note(ino, outcome);
         }
@@ -175,7 +182,8 @@ impl Node {
             return Ok(());
         }
         let bytes = number * OBJECT_BYTES..(number + 1) * OBJECT_BYTES;
-        let chunks = members.iter().flat_map(|&(ino, replica)| replica.chunks(bytes.clone()).map(move |it| (ino, it)));
+        let chunks =
+            members.iter().flat_map(|&(ino, replica)| replica.chunks(bytes.clone()).map(move |it| (ino, it)));
         let reads = stream::iter(Vec::from_iter(chunks)).map(|(ino, chunk)| self.seal(ino, chunk, failures));
         let object = Bytes::from(reads.buffered(FILES_AT_ONCE).collect::<Vec<_>>().await.concat());
         let name = members[0].1.pack.object(tier.volume, number);

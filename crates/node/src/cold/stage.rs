@@ -51,18 +51,22 @@ impl Node {
     /// Gives how many bytes were offline.
     pub(super) async fn stage_file(&self, ino: Ino) -> Result<u64> {
         let look = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.cold().and_then(Cold::offline));
-        let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else { return Ok(0) };
+        let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else {
+            return Ok(0);
+        };
         let (tier, bytes) = (self.core.tier()?, offline.end - offline.start);
         while !offline.is_empty() {
             // In stretches, so that a huge file doesn't keep the others waiting for their turns.
             let chunks = Vec::from_iter(replica.chunks(offline.clone()).take(16 * CHUNKS_AHEAD));
             let _turn = tier.downloads.acquire_many(chunks.len().min(CHUNKS_AHEAD) as u32).await;
-            let mut fetched = stream::iter(chunks.clone()).map(|chunk| tier.fetch(chunk)).buffered(CHUNKS_AHEAD);
+            let mut fetched =
+                stream::iter(chunks.clone()).map(|chunk| tier.fetch(chunk)).buffered(CHUNKS_AHEAD);
             for chunk in chunks {
                 let data = fetched.next().await.expect("there is one for each");
                 // Somebody else may be ahead of us, and its object gone.
                 if offline.contains(&chunk.bytes().start) {
-                    offline = self.core.transact(Effect::Adds, |txn| stage_chunk(txn, ino, chunk, &data)).await?;
+                    offline =
+                        self.core.transact(Effect::Adds, |txn| stage_chunk(txn, ino, chunk, &data)).await?;
                 }
             }
         }
@@ -81,7 +85,8 @@ fn stage_chunk(txn: &mut Txn, ino: Ino, chunk: Chunk, data: &Result<Bytes>) -> S
     let bytes = file.offline_within(chunk.bytes());
     let (first, data) = (bytes.start / SECTOR, data.clone()?.slice(..(bytes.end - bytes.start) as usize));
     // Zeros become holes again, and what has been written since the release stays.
-    let mut is_wanted = Vec::from_iter(data.chunks(SECTOR as usize).map(|it| it.iter().any(|byte| *byte != 0)));
+    let mut is_wanted =
+        Vec::from_iter(data.chunks(SECTOR as usize).map(|it| it.iter().any(|byte| *byte != 0)));
     each_sector(txn, &file, first..bytes.end.div_ceil(SECTOR), |number, _| {
         is_wanted[(number - first) as usize] = false
     })?;

@@ -104,7 +104,8 @@ impl File {
             rdev: self.rdev,
             size: self.size,
             // Tools take a file that uses no blocks for one big hole.
-            bytes_used: self.sectors * SECTOR + (self.inline.len() as u64 + u64::from(self.is_offline())).next_multiple_of(512),
+            bytes_used: self.sectors * SECTOR
+                + (self.inline.len() as u64 + u64::from(self.is_offline())).next_multiple_of(512),
             atime: self.atime,
             mtime: self.mtime,
             ctime: self.ctime,

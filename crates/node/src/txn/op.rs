@@ -374,7 +374,9 @@ impl<'a> Op<'a> {
                 self.sectors.extend(read?.into_iter().flatten().map(|sector| (ptr, sector)));
                 Ok(())
             }
-            Wait::Chunks(chunks) => Box::pin(core.read_chunks(chunks)).await.map(|read| self.chunks.extend(read)),
+            Wait::Chunks(chunks) => {
+                Box::pin(core.read_chunks(chunks)).await.map(|read| self.chunks.extend(read))
+            }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
             Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
