@@ -49,8 +49,7 @@ impl Files {
 
     fn run(self, mover: Mover, candidates: &str, [doing, done]: [&str; 2]) -> Result<()> {
         let wanted = self.query.clone().map(|text| Wanted::query(text).read()).transpose()?;
-        let filter =
-            Filter::all(wanted.map(|it| it.filter).into_iter().chain([Filter::parse(candidates)?]).collect());
+        let filter = Filter::all(wanted.map(|it| it.filter).into_iter().chain([Filter::parse(candidates)?]));
         // Every path is looked at before any file is moved.
         let (mut dirs, mut files) = (Vec::new(), Vec::new());
         for given in &self.paths {

@@ -8,6 +8,7 @@ mod backlog;
 mod bulk;
 mod changes;
 mod checkpoints;
+mod cold;
 mod compaction;
 mod crowds;
 mod deaths;

@@ -1,0 +1,186 @@
+//! Released files. The model knows nothing of releasing, so every read is judged as if the data had never moved.
+
+use std::collections::BTreeMap;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use rand::RngExt;
+use shoal_node::Caller;
+use shoal_sim::model::Op;
+
+use super::*;
+
+/// Each request takes a tenth of a second, and takes effect in the middle of that.
+struct Bucket {
+    cluster: std::sync::Weak<Cluster>,
+    objects: parking_lot::Mutex<BTreeMap<String, bytes::Bytes>>,
+    spoils: std::sync::atomic::AtomicBool,
+}
+
+impl Bucket {
+    fn shared_by(cluster: &Arc<Cluster>, nodes: &[&Client]) -> Arc<Self> {
+        let (objects, spoils) = Default::default();
+        let bucket = Arc::new(Self { cluster: Arc::downgrade(cluster), objects, spoils });
+        nodes.iter().for_each(|node| node.node.attach_bucket(bucket.clone(), b""));
+        bucket
+    }
+
+    async fn request<T>(&self, work: impl FnOnce(&mut BTreeMap<String, bytes::Bytes>) -> T) -> T {
+        let world = self.cluster.upgrade().unwrap().world.clone();
+        world.sleep(SECOND / 20).await;
+        let outcome = work(&mut self.objects.lock());
+        world.sleep(SECOND / 20).await;
+        outcome
+    }
+}
+
+#[async_trait::async_trait]
+impl shoal_env::Bucket for Bucket {
+    async fn put(&self, name: String, contents: bytes::Bytes) -> std::result::Result<(), String> {
+        let mut contents = contents.to_vec();
+        contents[0] ^= u8::from(self.spoils.load(std::sync::atomic::Ordering::Relaxed));
+        self.request(|objects| objects.insert(name, contents.into())).await;
+        Ok(())
+    }
+
+    async fn get(&self, name: String, bytes: Range<u64>) -> std::result::Result<bytes::Bytes, String> {
+        let object = self.request(|objects| objects.get(&name).cloned()).await;
+        Ok(object.ok_or("it has been pruned")?.slice(bytes.start as usize..bytes.end as usize))
+    }
+
+    fn list(&self, _: String) -> BoxStream<'_, std::result::Result<(String, u64), String>> {
+        let all =
+            futures::stream::once(self.request(|objects| objects.clone())).flat_map(futures::stream::iter);
+        all.map(|(name, object)| Ok((name, object.len() as u64))).boxed()
+    }
+
+    async fn delete(&self, name: String) -> std::result::Result<(), String> {
+        self.request(|objects| objects.remove(&name)).await;
+        Ok(())
+    }
+}
+
+async fn file_of(node: &Client, name: &str, len: u64) -> Ino {
+    let (ino, mut random) = (tagged_file(node, name).await, node.judge.world.random());
+    for at in (0..len).step_by(MIB as usize) {
+        node.write(ino, at, Blob::noise(&mut random, MIB.min(len - at) as usize)).await.unwrap();
+    }
+    node.sync().await.unwrap();
+    ino
+}
+
+/// `None` if the node dies first.
+async fn shift(node: &Client, inos: &[Ino], releases: bool) -> Option<shoal_node::Result<shoal_node::Moved>> {
+    let (own, inos) = (node.node.clone(), inos.to_vec());
+    let moving = async move {
+        if releases { own.release(&inos).await } else { own.stage(&inos, &Caller::ROOT).await }
+    };
+    node.process.run(moving).await
+}
+
+async fn prune(node: &Client) -> u64 {
+    let own = node.node.clone();
+    node.process.run(async move { own.prune().await }).await.unwrap().unwrap().objects
+}
+
+async fn read_all(node: &Client, inos: &[Ino]) {
+    for &ino in inos {
+        node.call(Op::Read { ino, offset: 0, len: 4 * MIB }).await.unwrap();
+    }
+}
+
+#[test]
+fn files_read_right_whatever_strikes_while_they_are_moved_changed_and_pruned() {
+    let settings = Settings { commit_interval: SECOND / 1000, trim_step_spans: 1, ..small().settings };
+    play(
+        0..12,
+        Shape { settings, disk_bytes: 256 * MIB, ..small() },
+        async |cluster, [writer, mut mover]| {
+            let (bucket, mut random) =
+                (Bucket::shared_by(cluster, &[&writer, &mover]), cluster.world.random());
+            let (sizes, mut inos) = ([3000, 9000, 70_000, 2 * MIB + 77], Vec::new());
+            for size in sizes {
+                inos.push(file_of(&writer, &size.to_string(), size).await);
+            }
+            for round in 0..16 {
+                let place = random.random_range(0..sizes.len());
+                let [offset, len] = [(); 2].map(|()| random.random_range(1..sizes[place]));
+                let (ino, noise) = (inos[place], Blob::noise(&mut random, len.min(9000) as usize));
+                let releases = round % 3 != 2;
+                let disturbing = async {
+                    cluster.world.sleep(SECOND * random.random_range(0..220) / 1000).await;
+                    match random.random_range(0..8) {
+                        0 => mover.process.strike(Blow::Kill),
+                        1 => mover.process.strike(Blow::Pause(40 * SECOND)),
+                        _ => {}
+                    }
+                    match random.random_range(0..4) {
+                        0 => drop(writer.call(Op::Resize { ino, size: offset }).await.unwrap()),
+                        1 => drop(writer.call(Op::Punch { ino, offset, len }).await.unwrap()),
+                        _ => writer.write(ino, offset, noise).await.unwrap(),
+                    }
+                    writer.sync().await.unwrap();
+                    if releases {
+                        prune(&writer).await;
+                    }
+                };
+                match futures::join!(shift(&mover, &inos, releases), disturbing).0 {
+                    Some(moved) => assert!(moved.unwrap().left.iter().all(|(left, _)| *left == ino)),
+                    None => assert!(!mover.process.is_alive()),
+                }
+                if !mover.process.is_alive() {
+                    mover = cluster.join(1).await.unwrap();
+                    mover.node.attach_bucket(bucket.clone(), b"");
+                }
+                read_all(&mover, &inos).await;
+            }
+            assert_eq!(shift(&writer, &inos, false).await.unwrap().unwrap().left, []);
+            assert!(prune(&writer).await > 0 && bucket.objects.lock().is_empty());
+        },
+    );
+}
+
+#[test]
+fn a_file_that_changed_or_was_stored_wrong_is_kept_and_a_copy_prunes_nothing() {
+    play(0..2, small(), async |cluster, [writer, mover, copy]| {
+        let (bucket, ino) =
+            (Bucket::shared_by(cluster, &[&writer, &mover]), file_of(&writer, "f", 9000).await);
+        let (inos, changing) = ([ino], async {
+            while bucket.objects.lock().is_empty() {
+                cluster.world.sleep(SECOND / 1000).await;
+            }
+            writer.write(ino, 5, "new".into()).await.unwrap();
+        });
+        let moved = futures::join!(shift(&mover, &inos, true), changing).0.unwrap().unwrap();
+        assert_eq!(
+            (moved.files, moved.left),
+            (0, vec![(ino, "it changed while it was being copied".into())])
+        );
+
+        bucket.spoils.store(true, std::sync::atomic::Ordering::Relaxed);
+        let refusal = shift(&mover, &inos, true).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("reads back wrong"), "{refusal}");
+        copy.node.attach_bucket(bucket.clone(), b"a copy");
+        assert_eq!((prune(&copy).await, prune(&mover).await), (0, 2));
+    });
+}
+
+#[test]
+fn a_full_volume_releases_files_and_reads_those_that_it_has_no_room_for() {
+    play(0..2, small(), async |cluster, [node]| {
+        let (_bucket, inos) = (Bucket::shared_by(cluster, &[&node]), [file_of(&node, "f", 12 * MIB).await]);
+        let piece = Blob::noise(&mut cluster.world.random(), MIB as usize);
+        fill(&node, "first", &piece).await;
+        assert_eq!(shift(&node, &inos, true).await.unwrap().unwrap().files, 1);
+        assert!(fill(&node, "second", &piece).await >= 8 * MIB);
+        let left = shift(&node, &inos, false).await.unwrap().unwrap().left;
+        assert_eq!(left, [(inos[0], Error::NoSpace.to_string())]);
+        node.call(Op::Open(inos[0])).await.unwrap();
+        read_all(&node, &inos).await;
+        for name in ["first", "second"] {
+            node.call(Op::Unlink((Ino::ROOT, name.into()))).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        assert_eq!(shift(&node, &inos, false).await.unwrap().unwrap().files, 1);
+    });
+}
