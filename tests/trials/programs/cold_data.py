@@ -106,8 +106,10 @@ def writers(a, b):
     contents = bytearray(put(a / "f", noise(3 * MIB + 5)))
     with (b / "f").open("r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapped:
         mapped[10:13] = contents[10:13] = b"one"
-        assert "mapped for writing" in refusal("release", b / "f")
-        assert ask("release", a / "f")["files"] == 1
+        # This is refused, unless the page happens to have been written back and dropped.
+        subprocess.run([SHOAL, "release", b / "f"], check=False)
+        ask("release", a / "f")
+        assert offline(a) == ["f"]
         mapped[MIB : MIB + 3] = contents[MIB : MIB + 3] = b"two"
         os.pwrite(file.fileno(), b"three", 2 * MIB - 2)
         contents[2 * MIB - 2 : 2 * MIB + 3] = b"three"

@@ -134,7 +134,10 @@ fn files_read_right_whatever_strikes_while_they_are_moved_changed_and_pruned() {
                 }
                 read_all(&mover, &inos).await;
             }
-            assert_eq!(shift(&writer, &inos, false).await.unwrap().unwrap().left, []);
+            // The marks of a release that was killed keep their objects until it is run again.
+        for releases in [true, false] {
+            assert_eq!(shift(&writer, &inos, releases).await.unwrap().unwrap().left, []);
+        }
             assert!(prune(&writer).await > 0 && bucket.objects.lock().is_empty());
         },
     );
