@@ -107,6 +107,8 @@ pub enum Mark {
     DataDamageFound,
     DamageMended,
     DamageGivenUp,
+    /// A repair has ended.
+    Repaired,
     ShardSplit,
     ShardsJoined,
     /// A run's range crossed from one shard into the next, so they had to be merged in one job.
@@ -167,6 +169,8 @@ pub enum Mark {
     SearchWaitedForLeader,
     /// A filter was built of the tags in a chunk that waits.
     ChunkFiltered,
+    /// A searching standby fetched a merged page or a digest, to keep it in memory.
+    PagePinned,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,

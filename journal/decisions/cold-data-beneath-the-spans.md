@@ -1,0 +1,43 @@
+# A released file's data lies beneath its spans
+
+## The problem
+
+`shoal release` frees a file's sectors, and a missing sector reads as zeros. Reads come by mounts, open descriptors, mappings, rings, the library, snapshots and `copy_file_range`. None may ever see those zeros, and a file that changes during the copy must stay.
+
+## Options
+
+The first three were rejected by reading the code, and not built.
+
+| | Why not |
+|---|---|
+| Stage at `open`, and release only files that are closed everywhere | The only way to learn that is to take the `Open` key, which waits for the last close and queues new opens behind it. Snapshots can't stage, and the library reads without opening, so reading from the bucket is needed anyway |
+| Stage the whole file in whichever call meets it | A write-back or a fault would stage terabytes while a recall waits for it, and fail on a full volume |
+| Compare times and size before freeing | Programs set times, and clocks go back |
+| **Chosen:** the inode has an *offline range*, in which a missing sector means the object's bytes | |
+
+Offline bytes are one more thing that a transaction can lack (`Miss::Chunks`). Objects never change, so no lock is pinned meanwhile. Freeing, staging and writing are then independent steps, each of which leaves the file right, so there is no recovery code and nothing new in the server.
+A change is noticed by a mark in the inode, which every change to sectors or size removes. The mark is committed before the first upload, so pruning needs no lock and no grace period: list, then take a snapshot, then delete what no snapshot names.
+
+## Smaller decisions
+
+- **Objects of 8 MiB by plain `PUT`,** so that a crash leaves no multipart upload. Each mebibyte has a checksum that covers its place.
+- **Staging is a chore.** As an ordinary write, it would make a fence end a mount that had only read.
+- **`st_blocks` is 1,** since GNU tar takes 0 for one big hole without reading.
+- **The inode ends in a byte that earlier builds can't decode.** Nodes don't check features, and builds of this same protocol would read zeros.
+- **The change feed compares spans,** so it would report every release, and a backup fetch it all again. It now goes by `ctime` for such files.
+- **Copies share the volume's id,** so a drill's `prune` would delete the original's newer objects. Each pack's name has its origin.
+- **The kernel hides `O_TRUNC`,** so an open that only overwrites doesn't stage.
+- **Keys are static.** Without them `object_store` would ask the cloud's metadata address.
+- **Ceph's gateway is the test's server,** since the tests install Ceph already. It hung silently until it was given `ms_mon_client_mode=crc`.
+
+## A wrong guess
+
+The first simulated scenario expected an empty bucket after staging and pruning everything, and failed. The marks of a killed release keep their packs until the file is released again, changed or deleted. That costs space and no data. The scenario now finishes the release first.
+
+## What it costs
+
+- A hole punched in the middle of an offline range is stored as zeros.
+- Holes are uploaded as zeros, so a very sparse file is refused. Staging makes them holes again.
+- Packs aren't compacted, and a file that was staged is uploaded anew.
+- `prune` reads the metadata of every snapshot, and can't know of backups of the disks.
+- `object_store` brings an HTTP stack into the build.
