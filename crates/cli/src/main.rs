@@ -16,6 +16,7 @@ mod disks;
 mod du;
 mod fstab;
 mod give_up;
+mod keys;
 mod local;
 mod log_queue;
 mod logging;
@@ -129,6 +130,9 @@ enum Command {
     Scrub(scrub::Scrub),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
+    /// Issue, revoke or list the keys of single machines
+    #[command(subcommand)]
+    Keys(keys::Keys),
     /// Say which disk is the volume, after a move, a restore or a copy
     Claim(claim::Claim),
     /// Show each disk's use, latency and errors
@@ -200,6 +204,7 @@ impl Command {
             Command::Check(check) => check.run(),
             Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
+            Command::Keys(keys) => keys.run(),
             Command::Claim(claim) => claim.run(),
             Command::Disks(disks) => disks.run(),
             Command::AddDisk(add) => add.run(),

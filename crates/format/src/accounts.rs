@@ -205,6 +205,7 @@ impl Accounts {
             | Record::Corrected(Correction::Ledgers { .. })
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
+            | Record::Keys(_)
             | Record::Upgraded(_)
             | Record::Totals(_)
             | Record::Scrubbed(_)

@@ -161,6 +161,7 @@ pub enum Record {
         is_over: bool,
     },
     Corrected(Correction),
+    Keys(crate::machine_keys::KeyChange),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

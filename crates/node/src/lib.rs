@@ -59,7 +59,7 @@ pub use crate::fs::{
 };
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
-pub use crate::operator::{disks, order, status};
+pub use crate::operator::{disks, order, revoke_key, status};
 pub use crate::quotas::ListedQuota;
 pub use crate::repair::{Fate, Finding, Repair, RepairPlan};
 pub use crate::rings::{Applicant, Ring};

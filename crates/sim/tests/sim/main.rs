@@ -24,6 +24,8 @@ mod forfeits;
 mod fragments;
 mod freeing;
 mod helpers;
+mod immutable;
+mod keys;
 mod leases;
 mod listings;
 mod locks;
