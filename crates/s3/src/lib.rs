@@ -1,14 +1,14 @@
 //! An S3 bucket, as a file describes it:
 //!
 //! ```toml
-//! endpoint = "https://s3.example.org"     # leave it out for AWS
-//! region = "eu-north-1"                   # us-east-1 unless given
+//! endpoint = "https://s3.eu-north-1.amazonaws.com"
+//! region = "eu-north-1"    # us-east-1 unless given
 //! bucket = "archive"
 //! access_key_id = "…"
 //! secret_access_key = "…"
 //! ```
 //!
-//! Keys come from that file alone. The environment isn't read for them, and no metadata service is ever asked.
+//! The endpoint and the keys come from that file alone. The environment isn't read for them, and no metadata service is ever asked.
 //! The file is read again for each request, so it can be added, and its keys changed, while a node runs.
 
 use std::ops::Range;
@@ -35,13 +35,36 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const REQUEST_TIME: Duration = Duration::from_secs(50);
 
 /// Apart from a node's own threads, whose lease must not wait for TLS. A node that never uses a bucket starts none.
-static THREADS: LazyLock<std::io::Result<Runtime>> =
-    LazyLock::new(|| Builder::new_multi_thread().worker_threads(4).thread_name("s3").enable_all().build());
+/// They belong to one node, since the child of a fork may start another.
+struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn start() -> std::io::Result<Self> {
+        Builder::new_multi_thread()
+            .worker_threads(4)
+            .thread_name("s3")
+            .enable_all()
+            .build()
+            .map(Some)
+            .map(Self)
+    }
+
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.as_ref().expect("it is taken only when dropped").spawn(work);
+    }
+}
+
+impl Drop for Threads {
+    /// A plain drop would block, which a task must not.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
 
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Description {
-    endpoint: Option<String>,
+    endpoint: String,
     region: Option<String>,
     bucket: String,
     access_key_id: String,
@@ -53,7 +76,6 @@ impl Description {
     fn connect(self) -> Result<AmazonS3, String> {
         let Self { endpoint, region, bucket, access_key_id, secret_access_key, session_token } = self;
         let region = region.unwrap_or("us-east-1".into());
-        let endpoint = endpoint.unwrap_or(format!("https://s3.{region}.amazonaws.com"));
         // The library panics at what it can't put in a request.
         let is_name = |text: &str| {
             !text.is_empty() && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it))
@@ -93,12 +115,13 @@ impl Description {
 pub struct S3 {
     file: PathBuf,
     connected: Arc<Mutex<Option<(Description, AmazonS3)>>>,
+    threads: Arc<LazyLock<std::io::Result<Threads>>>,
 }
 
 impl S3 {
     /// The file need not exist yet.
     pub fn described_in(file: PathBuf) -> Self {
-        Self { file, connected: Arc::default() }
+        Self { file, connected: Arc::default(), threads: Arc::new(LazyLock::new(Threads::start)) }
     }
 
     fn client(&self) -> Result<AmazonS3, String> {
@@ -122,7 +145,10 @@ impl S3 {
             request(own.client().map_err(unusable)?).await.map_err(|error| own.explain(error))
         };
         let (work, outcome) = requesting.remote_handle();
-        THREADS.as_ref().map_err(|error| format!("can't start threads for S3: {error}"))?.spawn(work);
+        LazyLock::force(&self.threads)
+            .as_ref()
+            .map_err(|error| format!("can't start threads for S3: {error}"))?
+            .spawn(work);
         outcome.await
     }
 

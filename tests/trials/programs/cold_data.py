@@ -3,6 +3,7 @@
 import errno
 import json
 import mmap
+import multiprocessing
 import os
 import random
 import signal
@@ -154,9 +155,51 @@ def lost_and_altered(a, b):
         assert peek(b / name) == contents == (b / name).read_bytes()
 
 
+def overwritten_after_loss(a, b):
+    before = s3.names()
+    released(a / "f", noise(9000))
+    [key] = s3.names() - before
+    s3.request("DELETE", key)
+    contents = noise(9000)
+    with open(os.open(a / "f", os.O_WRONLY), "wb") as file:
+        file.write(contents)
+    assert peek(b / "f") == contents == (b / "f").read_bytes() and offline(a) == []
+
+
+def linked_protected_and_over_quota(a, b):
+    contents = put(a / "f", noise(70_000))
+    os.link(a / "f", a / "g")
+    with shoal.Mount(A) as mount:
+        mount.set_quota(tree=a.name, bytes=1000)
+        run("chattr", "+i", a / "f")
+        assert ask("release", a) == {"files": 1, "bytes": len(contents), "left": 0}
+        assert mount.du(a.name).bytes == len(contents) and peek(b / "g") == contents
+    assert (b / "g").read_bytes() == contents and offline(a) == []
+    assert b"i" in run("lsattr", b / "f").split()[0]
+
+
+def forked(a, _):
+    def read():
+        with shoal.Node(CLUSTER / "shoal.toml") as node:
+            assert node.read(f"{a.name}/f") == contents
+
+    contents = released(a / "f", noise(9000))
+    read()
+    ask("release", a / "f")
+    child = multiprocessing.get_context("fork").Process(target=read, daemon=True)
+    child.start()
+    child.join(60)
+    assert child.exitcode == 0, "the child of a process that has used S3 can't use it"
+
+
 def bad_descriptions(a, b):
     contents, sound = put(a / "f", noise(5000)), (CLUSTER / "s3.toml").read_text()
-    for old, new, words in [('"secret"', '"other"', "refuses the keys"), ('"key"', '""', "access_key_id"), ('"cold"', '"none"', "doesn't exist")]:
+    for old, new, words in [
+        ('"secret"', '"other"', "refuses the keys"),
+        ('"key"', '""', "access_key_id"),
+        ('"cold"', '"none"', "doesn't exist"),
+        ("endpoint", "# endpoint", "missing field `endpoint`"),
+    ]:
         (CLUSTER / "s3.toml").write_text(sound.replace(old, new))
         [line] = refusal("release", a / "f").splitlines()
         assert words in line, line
@@ -193,7 +236,18 @@ def killed_under_load(a, b):
         assert all(peek(b / name) == contents for name, contents in files.items())
 
 
-for case in (by_query, every_reader, writers, snapshots_and_backups, lost_and_altered, bad_descriptions, killed_under_load):
+for case in (
+    by_query,
+    every_reader,
+    writers,
+    snapshots_and_backups,
+    lost_and_altered,
+    overwritten_after_loss,
+    linked_protected_and_over_quota,
+    forked,
+    bad_descriptions,
+    killed_under_load,
+):
     print(time.strftime("%T"), case.__name__)
     (A / case.__name__).mkdir()
     case(A / case.__name__, B / case.__name__)

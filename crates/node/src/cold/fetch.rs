@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::Shared;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_env::{Bucket, Env, Lane, Task};
 use shoal_format::block::VolumeId;
@@ -76,7 +76,7 @@ impl Tier {
         (fetch, was_known)
     }
 
-    async fn read(&self, chunk: Chunk) -> Result<(Chunk, Bytes)> {
+    async fn read(&self, chunk: Chunk) -> (Chunk, Result<Bytes>) {
         let bytes = chunk.bytes();
         let precedes = |other: &Chunk| other.replica == chunk.replica && other.bytes().end == bytes.start;
         if self.recent.lock().iter().any(|(other, _)| precedes(other)) {
@@ -91,15 +91,15 @@ impl Tier {
             }
             // An earlier failure may be long over.
             if fetched.is_ok() || !was_known {
-                return Ok((chunk, fetched?));
+                return (chunk, fetched);
             }
         }
     }
 }
 
 impl Core {
-    pub async fn read_chunks(&self, chunks: Vec<Chunk>) -> Result<Vec<(Chunk, Bytes)>> {
+    pub async fn read_chunks(&self, chunks: Vec<Chunk>) -> Result<Vec<(Chunk, Result<Bytes>)>> {
         let tier = self.tier()?;
-        stream::iter(chunks).map(|chunk| tier.read(chunk)).buffered(CHUNKS_AHEAD).try_collect().await
+        Ok(stream::iter(chunks).map(|chunk| tier.read(chunk)).buffered(CHUNKS_AHEAD).collect().await)
     }
 }

@@ -1,6 +1,6 @@
 //! Files whose data is in a bucket. See [`shoal_format::cold`] for what is stored.
 //!
-//! Staging is only for speed. A transaction that needs offline bytes asks [`File::offline_chunks`], and waits for them as
+//! Staging is only for speed. A transaction that needs offline bytes asks [`File::each_offline_sector`], and waits for them as
 //! for anything else that it lacks. So a descriptor, a mapping or a snapshot reads right whenever its file was released.
 
 mod fetch;
@@ -8,19 +8,20 @@ mod prune;
 mod release;
 mod stage;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_env::Bucket;
-use shoal_format::Ino;
 use shoal_format::cold::Cold;
 use shoal_format::limits::SECTOR;
+use shoal_format::{Ino, Malformed};
 
 pub use self::fetch::Tier;
 pub use self::prune::Pruned;
-use crate::fs::File;
+use crate::fs::{File, each_sector};
 use crate::state::Core;
 use crate::txn::{Miss, Step, Txn};
 use crate::{Error, Node, Result};
@@ -53,40 +54,31 @@ impl Moved {
 }
 
 impl File {
-    /// The offline part of `bytes`, in pieces, each with its offset.
-    pub fn offline_chunks(&self, txn: &Txn, bytes: Range<u64>) -> Step<Vec<(u64, Bytes)>> {
-        let Some((replica, _)) = self.cold().and_then(Cold::offline) else { return Ok(Vec::new()) };
-        let (bytes, mut pieces) = (self.offline_within(bytes), Vec::new());
-        for chunk in replica.chunks(bytes.clone()) {
-            let Some(data) = txn.chunk(chunk) else {
-                return Miss::Chunks(replica.chunks(bytes).filter(|it| txn.chunk(*it).is_none()).collect())
-                    .stop();
-            };
-            let Range { start, end } = chunk.bytes();
-            let (from, to) = (bytes.start.max(start), bytes.end.min(end));
-            pieces.push((from, data.slice((from - start) as usize..(to - start) as usize)));
-        }
-        Ok(pieces)
-    }
-
-    /// Shows `visit` what those of these sectors hold that are offline, unless a span has them.
+    /// Shows `visit` what those of these sectors hold that are offline. One that a span has needs nothing from the bucket.
     pub fn each_offline_sector(
         &self,
         txn: &Txn,
         numbers: Range<u64>,
         mut visit: impl FnMut(u64, Bytes),
     ) -> Step<()> {
-        for (offset, mut data) in self.offline_chunks(txn, numbers.start * SECTOR..numbers.end * SECTOR)? {
-            for number in offset / SECTOR..(offset + data.len() as u64).div_ceil(SECTOR) {
-                let sector = data.split_to(data.len().min(SECTOR as usize));
-                let padding = vec![0; SECTOR as usize - sector.len()];
-                visit(
-                    number,
-                    if padding.is_empty() { sector } else { [&sector[..], &padding].concat().into() },
-                );
-            }
+        let Some((replica, offline)) = self.cold().and_then(Cold::offline) else { return Ok(()) };
+        let numbers =
+            numbers.start.max(offline.start / SECTOR)..numbers.end.min(offline.end.div_ceil(SECTOR));
+        let (mut missing, mut unfetched) = (BTreeSet::from_iter(numbers.clone()), BTreeSet::new());
+        each_sector(txn, self, numbers, |number, _| _ = missing.remove(&number))?;
+        for number in missing {
+            let bytes = number * SECTOR..offline.end.min((number + 1) * SECTOR);
+            let chunk = replica.chunks(bytes.clone()).next().ok_or(Malformed("inode"))?;
+            let Some(data) = txn.chunk(chunk) else {
+                unfetched.insert(chunk);
+                continue;
+            };
+            let start = chunk.bytes().start;
+            let sector = data.clone()?.slice((bytes.start - start) as usize..(bytes.end - start) as usize);
+            let padding = vec![0; SECTOR as usize - sector.len()];
+            visit(number, if padding.is_empty() { sector } else { [&sector[..], &padding].concat().into() });
         }
-        Ok(())
+        if unfetched.is_empty() { Ok(()) } else { Miss::Chunks(Vec::from_iter(unfetched)).stop() }
     }
 }
 

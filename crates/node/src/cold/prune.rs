@@ -41,6 +41,7 @@ impl Node {
             return Err(Problem::HoldLost.into());
         }
         scanned.map(|()| drop(present))?;
+        // Temporary ones aren't listed. Nobody reads a file's contents from those.
         for snapshot in self.core.list_snapshots_anew().await? {
             let scanned = self.strike_named(&snapshot, &mut unused).await;
             // One that has been deleted meanwhile looks damaged, and needs nothing.

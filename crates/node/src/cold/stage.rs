@@ -83,13 +83,16 @@ fn stage_chunk(txn: &mut Txn, ino: Ino, chunk: Chunk, data: &Result<Bytes>) -> S
         return Ok(offline);
     }
     let bytes = file.offline_within(chunk.bytes());
-    let (first, data) = (bytes.start / SECTOR, data.clone()?.slice(..(bytes.end - bytes.start) as usize));
-    // Zeros become holes again, and what has been written since the release stays.
-    let mut is_wanted =
-        Vec::from_iter(data.chunks(SECTOR as usize).map(|it| it.iter().any(|byte| *byte != 0)));
+    let (first, len) = (bytes.start / SECTOR, (bytes.end - bytes.start) as usize);
+    // What has been written since the release stays, and zeros become holes again.
+    let mut is_wanted = vec![true; len.div_ceil(SECTOR as usize)];
     each_sector(txn, &file, first..bytes.end.div_ceil(SECTOR), |number, _| {
         is_wanted[(number - first) as usize] = false
     })?;
+    let data = if is_wanted.contains(&true) { data.clone()?.slice(..len) } else { Bytes::new() };
+    for (is_wanted, sector) in is_wanted.iter_mut().zip(data.chunks(SECTOR as usize)) {
+        *is_wanted &= sector.iter().any(|byte| *byte != 0);
+    }
     file.depart_from_replica(bytes.end..u64::MAX);
     let mut from = 0;
     for run in is_wanted.chunk_by(|a, b| a == b) {

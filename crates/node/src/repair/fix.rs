@@ -319,6 +319,8 @@ impl Fixer<'_> {
             let (mut dir, key) = vacancy(txn, found, &name)?;
             if !file.is_dir() {
                 txn.lock(Key::open(ino).only(), Intent::Write)?;
+                // Its spans may be newer than its inode, and then a release must not just free them.
+                file.depart_from_replica(0..u64::MAX);
                 (file.nlink, file.sectors, file.trimming) = (1, data.sectors, false);
                 (file.size, file.spilled_names) =
                     (file.size.max(end), spilled_names.unwrap_or(file.spilled_names));

@@ -263,8 +263,8 @@ impl Txn<'_> {
         found.map_or_else(|| Miss::Sector(sector).stop(), Ok)
     }
 
-    /// If this operation has fetched it.
-    pub fn chunk(&self, chunk: Chunk) -> Option<&Bytes> {
+    /// If this operation has tried to fetch it.
+    pub fn chunk(&self, chunk: Chunk) -> Option<&crate::Result<Bytes>> {
         self.op.chunks.get(&chunk)
     }
 

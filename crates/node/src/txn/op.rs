@@ -46,7 +46,8 @@ pub struct Op<'a> {
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
-    pub chunks: BTreeMap<Chunk, Bytes>,
+    /// A failure counts only if the next run still needs the chunk: its file may have been staged, and the object pruned.
+    pub chunks: BTreeMap<Chunk, Result<Bytes>>,
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,

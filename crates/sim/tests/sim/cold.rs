@@ -15,18 +15,20 @@ struct Bucket {
     cluster: std::sync::Weak<Cluster>,
     objects: parking_lot::Mutex<BTreeMap<String, bytes::Bytes>>,
     spoils: std::sync::atomic::AtomicBool,
+    requests: parking_lot::Mutex<u64>,
 }
 
 impl Bucket {
     fn shared_by(cluster: &Arc<Cluster>, nodes: &[&Client]) -> Arc<Self> {
-        let (objects, spoils) = Default::default();
-        let bucket = Arc::new(Self { cluster: Arc::downgrade(cluster), objects, spoils });
+        let (objects, spoils, requests) = Default::default();
+        let bucket = Arc::new(Self { cluster: Arc::downgrade(cluster), objects, spoils, requests });
         nodes.iter().for_each(|node| node.node.attach_bucket(bucket.clone(), b""));
         bucket
     }
 
     async fn request<T>(&self, work: impl FnOnce(&mut BTreeMap<String, bytes::Bytes>) -> T) -> T {
         let world = self.cluster.upgrade().unwrap().world.clone();
+        *self.requests.lock() += 1;
         world.sleep(SECOND / 20).await;
         let outcome = work(&mut self.objects.lock());
         world.sleep(SECOND / 20).await;
@@ -185,5 +187,26 @@ fn a_full_volume_releases_files_and_reads_those_that_it_has_no_room_for() {
         }
         node.sync().await.unwrap();
         assert_eq!(shift(&node, &inos, false).await.unwrap().unwrap().files, 1);
+    });
+}
+
+#[test]
+fn a_read_succeeds_though_its_file_is_staged_and_pruned_while_it_waits() {
+    play(0..2, small(), async |cluster, [mover, reader]| {
+        let bucket = Bucket::shared_by(cluster, &[&mover, &reader]);
+        let inos = [file_of(&mover, "f", 9000).await];
+        assert_eq!(shift(&mover, &inos, true).await.unwrap().unwrap().files, 1);
+        let (own, asked) = (reader.node.clone(), *bucket.requests.lock());
+        let overtaking = async {
+            while *bucket.requests.lock() == asked {
+                cluster.world.sleep(SECOND / 1000).await;
+            }
+            reader.process.strike(Blow::Pause(40 * SECOND));
+            assert_eq!(shift(&mover, &inos, false).await.unwrap().unwrap().files, 1);
+            assert_eq!(prune(&mover).await, 1);
+        };
+        let reading = reader.process.run(async move { own.read(inos[0], 0, 9000).await });
+        assert_eq!(futures::join!(reading, overtaking).0.unwrap().unwrap().len(), 9000);
+        read_all(&reader, &inos).await;
     });
 }
