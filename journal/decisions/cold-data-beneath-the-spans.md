@@ -34,6 +34,18 @@ A change is noticed by a mark in the inode, which every change to sectors or siz
 
 The first simulated scenario expected an empty bucket after staging and pruning everything, and failed. The marks of a killed release keep their packs until the file is released again, changed or deleted. That costs space and no data. The scenario now finishes the release first.
 
+## What an independent check found
+
+| Fault | Mended by |
+|---|---|
+| A read fetched the object even for sectors written since the release. So with the object lost, newly saved bytes gave `EIO` | Fetching only for sectors that no span has |
+| A read that waited for S3 gave `EIO` if the file was staged and pruned meanwhile | Running the transaction again. The failure counts only if it still needs that chunk |
+| The threads for S3 belonged to the process, so a node in the child of a fork hung | Each node has its own |
+| With `endpoint` forgotten, the data went to AWS | It has no default |
+| Repair could pair an old inode, released and untouched, with newer spans, which the next release would free | Repair counts as a change. Found by reading, and has no test |
+
+One suspicion was wrong. `prune` ignores temporary snapshots, but those serve only the change feed and the checker, which never read an object. A backup's snapshot has a name.
+
 ## What it costs
 
 - A hole punched in the middle of an offline range is stored as zeros.
