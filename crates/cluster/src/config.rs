@@ -125,8 +125,10 @@ impl Config {
     pub async fn join(&self, env: &Env, devices: &[Arc<dyn Device>], name: &str) -> shoal_node::Result<Node> {
         let node = Node::join(env, devices.into(), name, self.settings.clone()).await?;
         if let Some(file) = self.s3.as_ref().and_then(|file| std::path::absolute(file).ok()) {
-            // A copy of a volume has a name, or else is a copied directory of `shoal up`.
-            let origin = format!("{}:{}", self.copy.as_deref().unwrap_or_default(), file.display());
+            // A copied directory of `shoal up` starts without a claim, and may have the same path.
+            let own_dir = file.parent().filter(|dir| dir.join(crate::manifest::FILE).exists());
+            let identity = own_dir.and_then(|dir| crate::identity::of(dir).ok());
+            let origin = identity.unwrap_or_else(|| file.display().to_string());
             node.attach_bucket(Arc::new(shoal_s3::S3::described_in(file)), origin.as_bytes());
         }
         Ok(node)

@@ -17,7 +17,7 @@ use shoal_format::Settings;
 use crate::config::{Config, Written, read_toml};
 use crate::identity;
 
-const FILE: &str = "cluster.toml";
+pub const FILE: &str = "cluster.toml";
 pub const LOCK: &str = "lock";
 pub const KEYS: &str = "keys";
 /// The most stores, and the most servers: each has that many ports.

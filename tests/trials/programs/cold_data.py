@@ -163,7 +163,7 @@ def overwritten_after_loss(a, b):
     contents = noise(9000)
     with open(os.open(a / "f", os.O_WRONLY), "wb") as file:
         file.write(contents)
-    assert peek(b / "f") == contents == (b / "f").read_bytes() and offline(a) == []
+    assert peek(b / "f") == contents == (b / "f").read_bytes() and offline(b) == []
 
 
 def linked_protected_and_over_quota(a, b):
@@ -174,7 +174,7 @@ def linked_protected_and_over_quota(a, b):
         run("chattr", "+i", a / "f")
         assert ask("release", a) == {"files": 1, "bytes": len(contents), "left": 0}
         assert mount.du(a.name).bytes == len(contents) and peek(b / "g") == contents
-    assert (b / "g").read_bytes() == contents and offline(a) == []
+    assert (b / "g").read_bytes() == contents and offline(b) == []
     assert b"i" in run("lsattr", b / "f").split()[0]
 
 

@@ -39,11 +39,12 @@ type Fetch = Shared<Task<Result<Bytes>>>;
 
 impl Tier {
     pub(super) fn new(core: &Core, bucket: Arc<dyn Bucket>, origin: &[u8]) -> Self {
+        let copy = core.volume.arbiter().copy().map_or(0, |copy| copy.id);
         Self {
             env: core.env.clone(),
             bucket,
             volume: core.volume.id(),
-            origin: core.volume.id().checksum(origin) as u32,
+            origin: core.volume.id().checksum(&[&copy.to_le_bytes(), origin].concat()) as u32,
             uploads: Semaphore::new(OBJECTS_AT_ONCE),
             downloads: Semaphore::new(STAGED_CHUNKS_AT_ONCE),
             recent: Mutex::default(),

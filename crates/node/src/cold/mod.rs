@@ -105,7 +105,7 @@ impl Core {
 
 impl Node {
     /// Says where released files' data is, before any snapshot is opened. Nodes of one volume give the same `origin`,
-    /// and those of a copy another: each prunes only what was released under its own.
+    /// and those of an unclaimed copy another: each prunes only what was released under its own.
     pub fn attach_bucket(&self, bucket: Arc<dyn Bucket>, origin: &[u8]) {
         self.core.cold.get_or_init(|| Arc::new(Tier::new(&self.core, bucket, origin)));
     }
