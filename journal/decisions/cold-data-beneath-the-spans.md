@@ -42,6 +42,7 @@ The first simulated scenario expected an empty bucket after staging and pruning 
 | A read that waited for S3 gave `EIO` if the file was staged and pruned meanwhile | Running the transaction again. The failure counts only if it still needs that chunk |
 | The threads for S3 belonged to the process, so a node in the child of a fork hung | Each node has its own |
 | A copied `shoal up` directory at the same path pruned the original's objects, and two copies of one name each other's | The origin has the directory's identity and the claim's id |
+| A whole release stopped if one file changed, and its object was pruned before it had been read back | The bucket's failure counts only if some file of the pack still has its mark |
 | With `endpoint` forgotten, the data went to AWS | It has no default |
 | Repair could pair an old inode, released and untouched, with newer spans, which the next release would free | Repair counts as a change. Found by reading, and has no test |
 

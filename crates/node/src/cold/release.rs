@@ -143,14 +143,19 @@ impl Node {
 
         let finish = |(ino, replica)| async move {
             let failure = failures.lock().remove(&ino);
-            (ino, self.finish_release(ino, replica, failure.map_or(copied.clone(), Err)).await)
+            let outcome =
+                self.finish_release(ino, replica, failure.clone().map_or(copied.clone(), Err)).await;
+            (ino, outcome.map_err(|why| failure.filter(|_| why == changed()).unwrap_or(why)))
         };
         let (mut moved, mut outcomes) =
             (Moved::default(), stream::iter(members).map(finish).buffered(FILES_AT_ONCE));
+        // Once none of its files has its mark, a pack may be pruned before it is read back. That is no fault of the bucket's.
+        let mut was_needed = false;
         while let Some((ino, outcome)) = outcomes.next().await {
+            was_needed |= outcome.as_ref().err() == copied.as_ref().err();
             moved.note(ino, outcome);
         }
-        copied.clone().map(|()| moved)
+        if was_needed { copied.clone().map(|()| moved) } else { Ok(moved) }
     }
 
     /// Like deleting, releasing must work on a full volume.
@@ -212,7 +217,7 @@ impl Node {
     async fn finish_release(&self, ino: Ino, replica: Replica, copied: Result<()>) -> Result<u64> {
         let releasing = self.tidy_file(ino, |txn, file| {
             if file.cold() != Some(Cold::Copying(replica)) {
-                return Ok(copied.clone().and(Err(changed())));
+                return Ok(Err(changed()));
             }
             // Other nodes have written their pages back, to give us the lock.
             let verdict = match txn.state.promises.may_be_dirty(ino) {
