@@ -13,6 +13,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use shoal_env::Instant;
+use shoal_format::cold::Chunk;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Need};
 use shoal_format::status::FileSector;
@@ -45,6 +46,8 @@ pub struct Op<'a> {
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
+    /// A failure counts only if the next run still needs the chunk: its file may have been staged, and the object pruned.
+    pub chunks: BTreeMap<Chunk, Result<Bytes>>,
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
@@ -84,6 +87,7 @@ enum Wait {
     GrantOrTurn(Answer, Ino),
     Fill(Box<Fill>),
     Sector(FileSector),
+    Chunks(Vec<Chunk>),
     Space(Shortfall),
     Inodes,
     Room,
@@ -211,6 +215,7 @@ impl<'a> Op<'a> {
             passes_queue: false,
             among: &[],
             sectors: Vec::new(),
+            chunks: BTreeMap::new(),
             damaged: None,
             looked_at: None,
             fills: 0,
@@ -284,6 +289,7 @@ impl<'a> Op<'a> {
             }
             Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
             Miss::Sector(sector) => Wait::Sector(sector),
+            Miss::Chunks(chunks) => Wait::Chunks(chunks),
             Miss::Lease => Wait::Lease,
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
@@ -376,6 +382,9 @@ impl<'a> Op<'a> {
                 }
                 self.sectors.extend(read?.into_iter().flatten().map(|sector| (ptr, sector)));
                 Ok(())
+            }
+            Wait::Chunks(chunks) => {
+                Box::pin(core.read_chunks(chunks)).await.map(|read| self.chunks.extend(read))
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
             Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),

@@ -9,6 +9,7 @@ mod brief_watches;
 mod bulk;
 mod changes;
 mod checkpoints;
+mod cold;
 mod compaction;
 mod crowds;
 mod deaths;
