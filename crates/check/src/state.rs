@@ -22,11 +22,13 @@ pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
     check_books(volume, state, problems);
 }
 
-pub fn check_books(volume: &Volume, State { accounts, catalog, disks, .. }: &State, problems: &mut Problems) {
+pub fn check_books(volume: &Volume, state: &State, problems: &mut Problems) {
+    let (State { accounts, catalog, disks, .. }, emptied) = (state, state.removals().emptied);
     // A disk that was being added isn't booked yet.
     let booked = &accounts.extent;
     let in_service = volume.labels().filter(|label| label.is_founder() || booked.overlaps(label.usable()));
-    let usable = in_service.map(|label| label.usable()).collect();
+    let usable =
+        in_service.filter(|label| !emptied.contains(&label.index)).map(|label| label.usable()).collect();
     demand!(problems, *booked == usable, Accounts, "the accounts cover {booked:?}, but the disks {usable:?}");
     for (index, listed) in disks {
         let is_there = volume.labels().nth(*index) == Some(&listed.label);

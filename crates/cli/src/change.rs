@@ -23,7 +23,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(after_help = "The volume remembers the address, so no configuration file needs to change. \
-                        A disk can't be taken out again.")]
+                        `shoal remove-disk` takes a disk out again.")]
 pub struct AddDisk {
     /// A running store with an empty disk, or a new rbd:POOL/IMAGE, at an address that every server and node can reach
     #[arg(value_name = "HOST:PORT")]

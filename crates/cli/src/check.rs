@@ -67,7 +67,7 @@ impl Check {
     }
 }
 
-fn rate(text: &str) -> Result<u64> {
+pub fn rate(text: &str) -> Result<u64> {
     let bytes = text.parse::<ByteSize>().ok().filter(|size| size.0 > 0);
     Ok(bytes.context("give a size above 0, such as 200MiB")?.0)
 }

@@ -6,6 +6,7 @@ use clap::Args;
 use futures::executor::block_on;
 use shoal_env::Threads;
 use shoal_format::disks::DiskReport;
+use shoal_format::removal::RemovalStatus;
 
 use crate::change::PATIENCE;
 use crate::reach::Running;
@@ -29,10 +30,25 @@ impl Disks {
     pub fn run(self) -> Result<()> {
         let config = self.cluster.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
-        // If there is no leader, this says why.
-        block_on(shoal_cluster::status(&env, &devices, &config.settings))?;
+        let removal = block_on(shoal_cluster::status(&env, &devices, &config.settings))?.removal;
         let disks = block_on(shoal_node::disks(&env, &devices, PATIENCE))?;
-        if self.json { disks.iter().try_for_each(print_json) } else { print(&table(&disks)) }
+        if self.json {
+            return disks.iter().try_for_each(print_json);
+        }
+        print(&table(&disks))?;
+        removal.map_or(Ok(()), |removal| print(&format!("\n{}\n", describe_removal(&removal))))
+    }
+}
+
+pub fn describe_removal(RemovalStatus { leaving, bytes_left, waits_for }: &RemovalStatus) -> String {
+    let (disk, rate) = (leaving.disk, ByteSize(leaving.bytes_per_s));
+    let wait = waits_for.as_ref().map(|what| format!("; waiting for {what}")).unwrap_or_default();
+    match bytes_left {
+        Some(0) => format!("disk {disk} is empty, and unused"),
+        Some(left) => {
+            format!("disk {disk} is being emptied at {rate}/s, with {} to go{wait}", ByteSize(*left))
+        }
+        None => format!("disk {disk} is being emptied at {rate}/s{wait}"),
     }
 }
 

@@ -26,6 +26,7 @@ mod paths;
 mod query;
 mod quota;
 mod reach;
+mod remove_disk;
 mod run;
 mod scrub;
 mod search;
@@ -127,6 +128,8 @@ enum Command {
     Disks(disks::Disks),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
+    /// Move everything off a disk, and take it out of the running volume
+    RemoveDisk(remove_disk::RemoveDisk),
     /// Turn on what this release adds, once every process runs it
     Upgrade(upgrade::Upgrade),
     /// Fence a node that is stuck or lost, and hand on its locks
@@ -189,6 +192,7 @@ impl Command {
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Claim(claim) => claim.run(),
             Command::Disks(disks) => disks.run(),
+            Command::RemoveDisk(remove) => remove.run(),
             Command::AddDisk(add) => add.run(),
             Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),

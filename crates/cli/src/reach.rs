@@ -95,7 +95,7 @@ impl Reach {
 pub struct Running {
     /// Ask the cluster in this directory, as given to `up`
     #[arg(long, conflicts_with_all = Reach::FLAGS)]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     #[command(flatten)]
     reach: Reach,
 }

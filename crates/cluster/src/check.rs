@@ -47,8 +47,8 @@ pub fn check_with_added(
     let env = RealHost::start(Threads::whole_machine(), keys)?;
     block_on(async {
         let mut devices = Vec::new();
-        for index in 0..cluster.manifest.stores {
-            devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
+        for store in cluster.manifest.named(Role::Store) {
+            devices.push(shoal_store::read_only(&env, &cluster.disk(store.index)).await?);
         }
         // What the manifest of a copy names is the original's.
         let is_own = !cluster.manifest.has_moved && cluster.manifest.site.is_of(&cluster.dir)?;
@@ -130,8 +130,11 @@ impl Config {
         const IN_USE: &str = "the volume is in use; stop its servers first";
         let (env, devices) = self.connect(Threads::whole_machine())?;
         block_on(async {
+            // The store of a removed disk may still be listed.
+            let set = Labelled::open_all(&devices).await;
+            let needed = set.map_or(devices.clone(), |set| set.into_iter().map(|it| it.device).collect());
             let leads = async || {
-                try_join_all(devices.iter().map(async |it| it.open(Access::Observer).await?.lead().await))
+                try_join_all(needed.iter().map(async |it| it.open(Access::Observer).await?.lead().await))
                     .await
             };
             let before = leads().await?;

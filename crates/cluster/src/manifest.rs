@@ -1,8 +1,9 @@
 //! `cluster.toml`: which processes a cluster has, and where they listen.
 //!
 //! After the lock, it is the first thing written in an empty directory, and what marks the directory as ours. Only
-//! `up` changes it, by renaming a new one into place. It names every process that may be running.
+//! `up` and `remove-disk` change it, by renaming a new one into place. It names every process that may be running.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::Write;
@@ -74,6 +75,9 @@ pub struct Manifest {
     pub formatted: bool,
     pub program: PathBuf,
     pub stores: usize,
+    /// Those of them whose disks were removed from the volume.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed: BTreeSet<usize>,
     /// The addresses of disks that somebody else runs. A cluster has those or stores of its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outside: Vec<String>,
@@ -210,7 +214,8 @@ impl Manifest {
             Role::Server => self.servers,
             Role::Node => self.nodes,
         };
-        (0..count).map(move |index| Name { role, index })
+        let removed = if role == Role::Store { self.removed.clone() } else { BTreeSet::new() };
+        (0..count).filter(move |index| !removed.contains(index)).map(move |index| Name { role, index })
     }
 
     pub fn names(&self) -> impl Iterator<Item = Name> {

@@ -155,6 +155,7 @@ impl Cluster {
                 formatted,
                 program,
                 stores,
+                removed: Default::default(),
                 outside,
                 added,
                 copy: None,
@@ -218,10 +219,25 @@ impl Cluster {
         }
         let site = if running { site } else { Site::choose(dir, Some(site))? };
         let mut new = Manifest { copy, has_moved, ..manifest(true, (stores, outside), site) };
+        new.removed.clone_from(&old.manifest.removed);
         if new.added.is_empty() && new.site == old.manifest.site {
             new.added = old.manifest.added.clone();
         }
         Ok((new, running))
+    }
+
+    /// Stops the store of a disk that has been removed from the volume, for good, if it is one of the cluster's own.
+    pub fn drop_store(dir: &Path, index: usize) -> Result<()> {
+        let lock = crate::open_lock(&Self::open(dir)?.dir)?;
+        lock.lock()?;
+        let mut cluster = Self::open(dir)?;
+        if index >= cluster.manifest.stores {
+            return Ok(());
+        }
+        cluster.stop(cluster.manifest.named(Role::Store).filter(|name| name.index == index))?;
+        cluster.manifest.removed.insert(index);
+        cluster.record(&cluster.manifest)?;
+        cluster.save_prometheus()
     }
 
     fn record(&self, manifest: &Manifest) -> Result<()> {

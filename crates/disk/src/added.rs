@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use shoal_format::superblock::{Label, Signpost};
 
+use crate::removed::Tombstones;
 use crate::{Access, Device, Disk, Error, Result, read_label};
 
 /// The devices that were named, in the volume's order.
 /// Then the id of the copy that they belong to, if any.
-pub(crate) struct Named(pub Vec<(Label, Arc<dyn Device>)>, pub Option<u64>);
+pub(crate) struct Named(pub Vec<(Label, Arc<dyn Device>)>, pub Option<u64>, pub Arc<Tombstones>);
 
 pub(crate) fn copy_id(disk: &dyn Disk) -> Option<u64> {
     disk.copy().map(|copy| copy.id)
@@ -41,12 +42,20 @@ impl Named {
         let Signpost { address, label } = signpost;
         let device = match self.device_for(label) {
             Some(device) => device.clone(),
-            None => self.0[0].1.neighbour(address).ok_or_else(|| Error::Unreachable {
-                disk: address.clone(),
-                why: "it was added to the volume, and must be named too".into(),
-            })?,
+            None => {
+                let device = self.0[0].1.neighbour(address);
+                if device.is_none() {
+                    self.2.refresh().await?;
+                }
+                if device.is_none() && !self.2.has(label.index) {
+                    let why = "it was added to the volume, and must be named too".into();
+                    return Err(Error::Unreachable { disk: address.clone(), why });
+                }
+                self.2.device(*label, address, device)
+            }
         };
-        let (disk, name) = (device.open_when_reachable(access).await?, device.name());
+        let ((disk, ()), name) =
+            (futures::try_join!(device.open_when_reachable(access), self.2.refresh())?, device.name());
         if read_label(&*disk).await? == Ok(*label) && label.size <= disk.size() {
             return if copy_id(&*disk) == self.1 { Ok(disk) } else { Err(may_be_anothers(signpost)) };
         }

@@ -13,6 +13,7 @@ mod parity;
 mod pins;
 mod rbd;
 pub mod recover;
+mod removed;
 mod throttle;
 mod volume;
 pub mod witness;

@@ -78,6 +78,8 @@ fn demands(volume: VolumeId, notes: &[Note]) -> Result<BTreeSet<(usize, Progress
             spare.map_or(Ok(note.progress.clone()), |batch| batch.progress())?.into_iter().enumerate(),
         );
     }
+    // That of a disk which was removed.
+    demands.retain(|(_, progress)| *progress != Progress::default());
     Ok(demands)
 }
 
@@ -133,7 +135,7 @@ fn old_copy(index: usize, disk: &dyn Disk) -> Error {
 /// The serials in its two places for notes, and all the notes that it has.
 async fn read_disk(disk: &dyn Disk, label: &Label) -> Result<([u64; 2], Vec<Note>)> {
     let mut places = Vec::from(NOTE_OFFSETS.map(|offset| (offset, NOTE_BYTES)));
-    if label.index == 0 {
+    if label.index != SPARE_DISK {
         places.extend(RECEIPT_OFFSETS.map(|offset| (offset, SECTOR)));
     }
     if label.index == SPARE_DISK {
@@ -145,7 +147,12 @@ async fn read_disk(disk: &dyn Disk, label: &Label) -> Result<([u64; 2], Vec<Note
     Ok((serials, found.into_iter().flatten().collect()))
 }
 
-async fn read_note(disk: &dyn Disk, label: &Label, offset: u64, most: u64) -> Result<Option<Note>> {
+pub(crate) async fn read_note(
+    disk: &dyn Disk,
+    label: &Label,
+    offset: u64,
+    most: u64,
+) -> Result<Option<Note>> {
     let read = async {
         let sector = disk.read(offset, SECTOR as usize).await?;
         match Note::claimed_len(&sector) {

@@ -341,6 +341,7 @@ async fn read_checkpoint(
     let (features, _) = codec::decode_front::<Features>(&bytes, "checkpoint")?;
     features::check_release(&features.state(features::RELEASE)?)?;
     features.check_known()?;
+    features.state::<shoal_format::removal::Removals>(features::REMOVALS)?;
     features.state::<Snapshots>(features::SNAPSHOTS)?;
     features.state::<shoal_format::forfeit::Forfeiting>(features::FORFEITS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)

@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use shoal_env::Env;
 use shoal_format::limits::SECTOR;
+use shoal_format::removal::Tombstone;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::wire::{Cost, Hello, Purpose};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
@@ -19,7 +20,9 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block}
 use crate::added::{Named, copy_id};
 use crate::cache::{BlockCache, Caching, new_cache};
 use crate::label::{read_signpost, require_label};
+use crate::removed::{Tombstones, open_set};
 use crate::throttle::Throttle;
+use crate::witness::Labelled;
 use crate::{Access, Device, Disk, Error, Meter, Pins, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
@@ -69,19 +72,24 @@ impl Volume {
     /// Opens the founders, given in any order, and checks that they are all of one volume's. Disks that
     /// were added may be given too, but are opened only when they are first needed.
     pub async fn open(devices: &[Arc<dyn Device>], access: Access, cache_bytes: u64) -> Result<Self> {
-        let mut disks = try_join_all(devices.iter().map(|device| open_labelled(device, access))).await?;
-        let labels = disks.iter().map(|(_, label)| *label);
-        let mut named: Vec<_> = labels.zip(devices.iter().cloned()).collect();
-        named.sort_by_key(|(label, _)| label.index);
-        disks.sort_by_key(|(_, label)| label.index);
-        let count = check_set(disks.iter().map(|(disk, label)| (&**disk, label)))?;
+        let open = |device| async move {
+            open_labelled(&device, access).await.map(|(disk, label)| Labelled { device, disk, label })
+        };
+        let (set, tombstones) = open_set(devices, access, open).await?;
+        let (mut disks, named): (Vec<Opened>, _) =
+            set.into_iter().map(|it| ((it.disk, it.label), (it.label, it.device))).unzip();
+        let count = disks[0].1.disks;
         let copy = copy_id(&*disks[0].0);
         if let Some((disk, _)) = disks.iter().find(|(disk, _)| copy_id(&**disk) != copy) {
             let name = disk.name();
             return Err(Error::Volume(format!("disk {name} belongs to another copy; name the disks of one")));
         }
         disks.truncate(count);
-        Ok(Self::assemble(disks, Some((Arc::new(Named(named, copy)), access)), new_cache(cache_bytes)))
+        Ok(Self::assemble(
+            disks,
+            Some((Arc::new(Named(named, copy, tombstones)), access)),
+            new_cache(cache_bytes),
+        ))
     }
 
     /// The same disks for another access.
@@ -189,7 +197,51 @@ impl Volume {
     /// The one on the last disk that is open.
     pub async fn signpost(&self) -> Result<Option<Signpost>> {
         let Member { disk, label, .. } = self.last();
-        read_signpost(&**disk, label).await
+        current_signpost(self.tombstones(), &**disk, label).await
+    }
+
+    fn tombstones(&self) -> Option<&Tombstones> {
+        self.0.origin.as_ref().map(|(named, _)| &*named.2)
+    }
+
+    /// As far as this process knows.
+    pub fn is_removed(&self, index: usize) -> bool {
+        self.tombstones().is_some_and(|tombstones| tombstones.has(index))
+    }
+
+    /// The first disk after the arbiter that is open, and isn't removed, with its index.
+    pub fn second(&self) -> Option<(usize, &Arc<dyn Disk>)> {
+        self.disks().enumerate().skip(1).find(|(index, _)| !self.is_removed(*index))
+    }
+
+    /// Finds out which disks are removed, and closes them for the whole process.
+    pub async fn note_removals(&self) -> Result<()> {
+        self.origin()?.0.2.refresh().await
+    }
+
+    /// Does so whenever a disk is silent. A process that lasts must run this, or a call could wait for a removed disk for ever.
+    pub async fn watch_removals(&self, env: &Env) {
+        match self.tombstones() {
+            Some(tombstones) => tombstones.watch(env).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// For the leader: gives an open disk its tombstone, or rewrites that. Its space must be durably out of the accounts.
+    pub async fn remove(&self, index: usize) -> Result<()> {
+        let ((named, access), Member { disk, label, .. }) = (self.origin()?, self.member(index).await?);
+        if !named.2.has(index) {
+            let (address, signpost) = (disk.name().into(), read_signpost(&**disk, label).await?);
+            if signpost.is_none() && self.labels().nth(index + 1).is_some_and(|next| !next.is_founder()) {
+                return Err(Error::Volume(format!(
+                    "both copies of the signpost on disk {index} are damaged"
+                )));
+            }
+            let tombstone = Tombstone { label: *label, address, signpost, is_final: false };
+            named.2.change(*access, |table| _ = table.insert(index, tombstone)).await?;
+        }
+        named.2.change(*access, |table| _ = table.entry(index).and_modify(|it| it.is_final = true)).await?;
+        named.2.refresh().await
     }
 
     /// A handle of the caller's own on the disk that `signpost` leads to.
@@ -388,6 +440,21 @@ pub(crate) fn check_set<'a>(
     Ok(count)
 }
 
+/// The store of a removed disk may still be running, with a signpost that is out of date.
+async fn current_signpost(
+    tombstones: Option<&Tombstones>,
+    disk: &dyn Disk,
+    label: &Label,
+) -> Result<Option<Signpost>> {
+    if let Some(tombstones) = tombstones.filter(|it| label.index > 0 && !it.has(label.index)) {
+        let (signpost, ()) = futures::try_join!(read_signpost(disk, label), tombstones.refresh())?;
+        if !tombstones.has(label.index) {
+            return Ok(signpost);
+        }
+    }
+    read_signpost(disk, label).await
+}
+
 async fn open_labelled(device: &Arc<dyn Device>, access: Access) -> Result<Opened> {
     let disk = device.open(access).await?;
     require_label(&*disk).await.map(|label| (disk, label))
@@ -406,10 +473,11 @@ impl Member {
     async fn open_next(&self, origin: &(Arc<Named>, Access)) -> Result<()> {
         let (disk, label, (named, access)) = (self.disk.clone(), self.label, origin.clone());
         let open = async move {
-            let signpost = read_signpost(&*disk, &label).await?.ok_or(OUTSIDE)?;
+            let signpost = current_signpost(Some(&named.2), &*disk, &label).await?.ok_or(OUTSIDE)?;
             let next = named.open(&signpost, access).await?;
             if let Access::Node(_) = access {
-                crate::notes::vouch_for_next(&*disk, &label, &*next).await?;
+                let before = if named.2.has(label.index) { &named.2.first.disk } else { &disk };
+                crate::notes::vouch_for_next(&**before, &label, &*next).await?;
             }
             Ok((next, signpost.label))
         };

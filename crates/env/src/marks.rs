@@ -172,6 +172,11 @@ pub enum Mark {
     ReserveReturned,
     /// A compaction freed the part of a segment that it had read.
     SegmentCut,
+    /// Off a disk that is leaving: file data, pages of the main tree, and a segment of the index.
+    BytesMoved,
+    PagesMoved,
+    SegmentMoved,
+    DiskRemoved,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.
     Unbalanced,

@@ -202,6 +202,7 @@ impl Accounts {
             | Record::FeatureOn { .. }
             | Record::Upgraded(_)
             | Record::Totals(_)
+            | Record::Removal(_)
             | Record::Scrubbed(_)
             | Record::DiskListed(_) => {}
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},

@@ -34,9 +34,11 @@ pub const FORFEITS: &str = "forfeits";
 pub const PARITY: &str = "parity";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
+/// A disk has been told to [leave](crate::removal).
+pub const REMOVALS: &str = "removals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, REMOVALS, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

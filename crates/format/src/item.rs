@@ -118,6 +118,11 @@ impl Default for Span {
 }
 
 impl Span {
+    /// Whether the two hold the same bytes, wherever those are.
+    pub fn has_contents_of(&self, other: &Self) -> bool {
+        self.0.map(|ptr| ptr.map(|it| it.sum)) == other.0.map(|ptr| ptr.map(|it| it.sum))
+    }
+
     pub fn sectors(&self) -> impl Iterator<Item = Ptr> + '_ {
         self.0.iter().flatten().copied()
     }

@@ -35,6 +35,7 @@ pub mod postings;
 pub mod quota;
 pub mod record;
 pub mod release;
+pub mod removal;
 pub mod reservation;
 pub mod scrub;
 pub mod settings;

@@ -135,6 +135,7 @@ pub enum Record {
         at: SocketAddr,
     },
     /// The segment with this root, which a compaction is reading, gives up leaves that have been passed.
+    /// Or any segment is replaced by a copy, since its disk is leaving.
     SegmentCut {
         root: Ptr,
         segment: Segment,
@@ -159,6 +160,7 @@ pub enum Record {
         token: u64,
         is_over: bool,
     },
+    Removal(crate::removal::Step),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

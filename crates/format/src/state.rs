@@ -124,6 +124,9 @@ impl State {
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
+        if let Record::Removal(step) = record {
+            return self.take_removal_step(step).map(|()| ExtentSet::default());
+        }
         if let Record::Totals(step) = record {
             let totals = self
                 .features

@@ -62,6 +62,7 @@ pub struct Status {
     pub traffic: Vec<Option<Traffic>>,
     /// In the same order.
     pub disks: Vec<DiskStatus>,
+    pub removal: Option<crate::removal::RemovalStatus>,
     pub locked_ranges: u64,
     pub lock_waiters: u64,
     /// The standbys that grant the locks. With none, the leader does.

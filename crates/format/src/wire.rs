@@ -120,6 +120,10 @@ pub enum Order {
     Upgrade(release::Release),
     /// Start a pass of the scrub, unless one is under way.
     Scrub,
+    /// Begin to empty a disk, or go on at another rate.
+    RemoveDisk(crate::removal::Leaving),
+    /// Cancel that.
+    KeepDisk(usize),
 }
 
 /// Why an order isn't carried out.
@@ -520,6 +524,8 @@ pub enum Call {
     Cache(Vec<(Ptr, Bytes)>),
     /// [`Reply::Totals`].
     Totals(crate::totals::Request),
+    /// [`Reply::Keys`] of spans with data on the disk that is leaving.
+    SpansToMove,
 }
 
 impl Call {
@@ -746,6 +752,7 @@ pub struct News {
     pub is_read_only: bool,
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
+    pub removal: crate::removal::RemovalNews,
     pub newest_snapshot: Option<SnapshotId>,
     pub quotas: crate::quota::Bulletin,
 }

@@ -24,6 +24,7 @@ mod locks;
 mod logs;
 mod look;
 mod meters;
+mod moving;
 mod operator;
 mod orphans;
 mod pacing;
@@ -77,7 +78,7 @@ pub use shoal_format::wire::{Aim, Use};
 #[derive(Clone)]
 pub struct Node {
     core: Arc<Core>,
-    _tasks: Arc<Mutex<[Task<()>; 4]>>,
+    _tasks: Arc<Mutex<[Task<()>; 5]>>,
     /// This copy is an [`InPlace`]'s, and makes the pieces of its change.
     is_in_place: bool,
 }
@@ -96,6 +97,7 @@ impl Node {
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),
             env.start(Lane::Bulk, commit::run(core.clone())),
+            env.start(Lane::Bulk, moving::run(core.clone())),
             env.start(Lane::Bulk, orphans::run(core.clone())),
         ];
         let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)), is_in_place: false };

@@ -401,6 +401,10 @@ pub async fn keep_house(core: Arc<Core>) {
                 });
                 signals.progress.raise();
             }
+            if volume.disks().skip(1).any(|disk| disk.failure().is_some()) {
+                // It may have been removed.
+                let _ = volume.note_removals().await;
+            }
             core.with(|state| {
                 // This handle will never work again, even if the right disk comes back.
                 if let Some(failure) = volume.disks().find_map(|disk| disk.failure()) {
@@ -408,6 +412,7 @@ pub async fn keep_house(core: Arc<Core>) {
                 }
                 if state.link.is_connected() && state.ending.is_none() {
                     state.return_idle_reserve();
+                    state.return_space_on_leaving_disk();
                 }
                 state.shed_locks();
             });
@@ -432,5 +437,5 @@ pub async fn keep_house(core: Arc<Core>) {
             env.sleep(if left.is_zero() { settings.heartbeat } else { left }).await;
         }
     };
-    futures::join!(crate::beats::keep_beating(&core), tidying, expiring, lapsing);
+    futures::join!(crate::beats::keep_beating(&core), tidying, expiring, lapsing, volume.watch_removals(env));
 }

@@ -53,6 +53,7 @@ pub struct Signals {
     pub progress: Signal,
     pub commit_wanted: Signal,
     pub orphans_wanted: Signal,
+    pub removal_news: Signal,
     /// A recall is waiting for time to pass.
     pub alarm: Signal,
     /// Held by the one chore that may ask for space. There can be thousands, and a program's call must not be one among them.
@@ -269,6 +270,9 @@ impl State {
             life.volume.arbiter().hear(written);
         }
         self.hear_of_quotas(&news.quotas);
+        if news.removal.has_spans || news.removal.tombstones != self.news.removal.tombstones {
+            self.signals.removal_news.raise();
+        }
         self.news = news;
         self.signals.progress.raise();
     }

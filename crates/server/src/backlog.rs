@@ -49,6 +49,7 @@ pub struct Backlog {
     allocator: Arc<Allocator>,
     drain: Mutex<Drain>,
     pub long_items: Arc<LongItems>,
+    pub spans_to_move: Arc<crate::spans_to_move::SpansToMove>,
     pub bulletins: Bulletins,
 }
 
@@ -108,6 +109,7 @@ impl Backlog {
             allocator,
             drain: Mutex::default(),
             long_items: Arc::default(),
+            spans_to_move: Arc::default(),
             bulletins: Bulletins::default(),
         }
     }
@@ -141,13 +143,14 @@ impl Backlog {
             pressure: self.pressure(&published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes() + budget.idle())
-                .saturating_sub(reserve + budget.owed()),
+                .saturating_sub(reserve + budget.owed() + budget.sizes.stranded),
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
             written: self.first_disk.written(),
             is_any_away: !published.state.away.is_empty() || !published.state.forfeiting().is_empty(),
             is_read_only: budget.sizes.is_read_only,
+            removal: self.spans_to_move.news(),
             has_long_items: self.long_items.are_waiting(),
             quotas: self.bulletins.latest(&published.state, self.env.now(), self.settings.heartbeat / 4),
             newest_snapshot: self.allocator.newest_snapshot(),

@@ -17,14 +17,14 @@ pub async fn report(reporter: &Reporter) -> Vec<DiskReport> {
     let Reporter { env, settings, scrubber, published, .. } = reporter;
     // It has every disk open.
     let volume = &scrubber.volume;
-    let disks = volume.disks().zip(volume.labels());
+    let disks = volume.disks().zip(volume.labels()).filter(|(_, label)| !volume.is_removed(label.index));
     let mut reports =
         join_all(Vec::from_iter(disks.map(|(disk, label)| probe(reporter, &**disk, label)))).await;
 
     // A disk that is down must not keep the report from whoever is looking for it.
     let are_up = reports.iter().all(|report| report.read_s.is_some());
     let patience = if are_up { LEASES_TO_COUNT * settings.lease } else { settings.heartbeat };
-    let counting = space::free_by_disk(volume, published, 0..reports.len());
+    let counting = space::free_by_disk(volume, published, 0..volume.disks().count());
     let free = env.timeout(patience, counting).await.ok().and_then(Result::ok);
 
     let mut damage = reporter.damaged_data.report();

@@ -229,7 +229,23 @@ impl Leader {
             damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone(), damaged)),
             progress: Default::default(),
         });
+        let remover = Arc::new(crate::removal::Remover {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            disk_adder: disk_adder.clone(),
+            merger: merger.clone(),
+            compactor: compactor.clone(),
+            workers: workers.clone(),
+            spans: backlog.spans_to_move.clone(),
+            counted: Default::default(),
+            trouble: Default::default(),
+        });
         let reporter = Arc::new(Reporter {
+            remover,
             env: env.clone(),
             settings: settings.clone(),
             prompt_volume: prompt_volume.clone(),
@@ -396,6 +412,7 @@ impl Leader {
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.scrubber.clone().run()),
+            env.start(Lane::Bulk, parts.reporter.remover.clone().run()),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.damaged_data.clone().recheck(settings.clone())),
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),

@@ -13,7 +13,7 @@
 //! | `sessions` | Connections, and their requests |
 //! | `disks` | Its account of each disk |
 //! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
-//! | `scrub` | Reads the whole volume, slowly, to find damage |
+//! | `scrub`, `removal` | Reads the whole volume, slowly, to find damage; empties a disk |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -21,7 +21,7 @@
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
-//! | `view`, `election`, `pace`, `duty`, `bulletin` | What is durable; who leads; the timing of background work; what a standby is doing; how the quotas stand |
+//! | `view`, `election`, `pace`, `duty`, `bulletin`, `spans_to_move` | What is durable; who leads; the timing of background work; what a standby is doing; how the quotas stand; what nodes are to move |
 
 mod backlog;
 mod bulletin;
@@ -39,11 +39,13 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod removal;
 mod scrub;
 mod search;
 mod sessions;
 mod snapshots;
 mod space;
+mod spans_to_move;
 mod spread;
 mod standby;
 mod status;
@@ -146,6 +148,9 @@ impl Server {
             () = &mut stop => return Ok(()),
             opened = open => opened?,
         };
+        let (watched, env) = (observer.clone(), self.env.clone());
+        let _watching =
+            self.env.start(shoal_env::Lane::Prompt, async move { watched.watch_removals(&env).await });
         let prober = election::Prober::new(&self.env, &self.settings);
         let mut candidate = election::Candidate { prober, stepped_aside: None, has_seen_led: false };
         let (mut patience, read_errors) =

@@ -39,6 +39,7 @@ pub struct Reporter {
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
     pub scrubber: Arc<Scrubber>,
+    pub remover: Arc<crate::removal::Remover>,
     pub peers: Arc<Peers>,
 }
 
@@ -59,6 +60,9 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
     let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
     let (processes, scrub) = (reporter.peers.processes(), reporter.scrubber.report());
+    let damaged_data = reporter.damaged_data.report();
+    let is_damaged = |disk| damaged_data.iter().any(|it| it.block.addr.disk() == disk);
+    let removal = reporter.remover.report(is_damaged);
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -106,7 +110,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),
         shards: reporter.merger.shards(now),
-        damage: [merge::damage_report(&catalog.main), reporter.damaged_data.report()].concat(),
+        damage: [merge::damage_report(&catalog.main), damaged_data].concat(),
         damaged_paths: reporter.damaged_data.paths(),
         scrub,
         backlog: reporter.backlog.report_on(&published, now),
@@ -124,6 +128,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         processes,
         traffic,
         disks: reporter.probes.report(),
+        removal,
         locked_ranges: lock_servers
             .iter()
             .map(|it| it.locked_ranges)

@@ -102,7 +102,7 @@ impl Cluster {
         let mut devices = Vec::new();
         for medium in (0..self.stores().count()).map(copy).collect::<Vec<_>>() {
             let device = Store::new(&env, medium).await.expect("a store starts after a crash").device();
-            if devices.len() < self.shape.disks || is_labelled(&*device).await {
+            if is_labelled(&*device).await {
                 devices.push(device);
             }
         }

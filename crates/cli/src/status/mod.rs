@@ -92,6 +92,9 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     writeln!(text, "Leader   {}", words::leader(status))?;
     writeln!(text, "Members  {}", words::members(status))?;
     writeln!(text, "Volume   {}", words::volume(status))?;
+    if let Some(removal) = &status.removal {
+        writeln!(text, "Disks    {}", crate::disks::describe_removal(removal))?;
+    }
     writeln!(text, "Commits  {last_commit}, merged through {merged_through}")?;
     writeln!(text, "Writers  {}", words::writers(backlog))?;
     writeln!(

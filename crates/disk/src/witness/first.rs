@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use shoal_env::Env;
 use shoal_format::superblock::Label;
 
 use super::{PAUSE, Witness};
 use crate::label::require_label;
-use crate::{Device, Disk, Error, Result, read_signpost};
+use crate::removed::open_set;
+use crate::{Access, Device, Disk, Error, Result, read_signpost};
 
 /// A disk that is [open as a witness](Device::open_as_witness).
 #[derive(Clone)]
@@ -23,12 +23,9 @@ impl Labelled {
         Ok(Self::open_all(devices).await?.swap_remove(0))
     }
 
-    /// In the volume's order.
+    /// In the volume's order, with the removed ones.
     pub async fn open_all(devices: &[Arc<dyn Device>]) -> Result<Vec<Self>> {
-        let mut disks = try_join_all(devices.iter().cloned().map(Self::open)).await?;
-        disks.sort_by_key(|disk| disk.label.index);
-        crate::volume::check_set(disks.iter().map(|it| (&*it.disk, &it.label)))?;
-        Ok(disks)
+        Ok(open_set(devices, Access::Observer, Self::open).await?.0)
     }
 
     pub(super) async fn open(device: Arc<dyn Device>) -> Result<Self> {

@@ -156,8 +156,10 @@ impl Catalog {
             Record::Merged { .. } => self.take_effect(effect.expect("a merge has an effect")),
             Record::Compacted { slice, .. } => self.compact(slice),
             Record::SegmentCut { root, segment, .. } => {
-                let mut inputs = self.files.iter_mut().flat_map(|file| &mut file.inputs).flatten();
-                *inputs.find(|old| old.part.root == *root).expect("it was judged") = segment.clone();
+                let bodies =
+                    self.files.iter_mut().flat_map(|file| file.inputs.iter_mut().chain([&mut file.body]));
+                *bodies.flatten().find(|old| old.part.root == *root).expect("it was judged") =
+                    segment.clone();
             }
             Record::IndexFrozen { through } => {
                 let files = self.files.iter_mut().take_while(|file| file.last <= *through);
@@ -258,8 +260,8 @@ impl Catalog {
 
     fn judge_cut(&self, root: Ptr, new: &Segment, space: &Turnover) -> Result<(), Refusal> {
         let files = self.files.iter().filter(|file| file.tier != SortedFile::FROZEN);
-        let old = files.flat_map(|file| &file.inputs).flatten().find(|old| old.part.root == root);
-        let old = old.ok_or_else(|| Refusal("a cut is of no compaction's input".into()))?;
+        let old = files.flat_map(SortedFile::segments).find(|old| old.part.root == root);
+        let old = old.ok_or_else(|| Refusal("a cut is of no segment".into()))?;
         require!(new.part == Part { root: new.part.root, ..old.part.clone() }, "a cut changes what counts");
         let mut left = old.space.clone();
         require!(space.freed.iter().all(|extent| left.contains(extent)), "a cut frees another's space");

@@ -12,7 +12,7 @@ use crate::txn::Effect;
 /// The heartbeats for which it is kept. A call that is gathering space asks at each.
 const IDLE_BEATS: u32 = 4;
 
-fn is_about_space(call: &Call) -> bool {
+pub fn is_about_space(call: &Call) -> bool {
     matches!(call, Call::Space(_) | Call::ReturnSpace { .. })
 }
 

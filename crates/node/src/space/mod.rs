@@ -7,6 +7,7 @@ mod credit;
 mod fit;
 mod holes;
 mod inos;
+mod leaving;
 mod lent;
 mod room;
 

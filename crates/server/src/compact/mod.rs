@@ -52,6 +52,11 @@ impl Compactor {
         Self { tools, reindexer, purge_wish, compacted }
     }
 
+    /// No slice is under way until the result is dropped.
+    pub async fn pause(&self) -> tokio::sync::RwLockWriteGuard<'_, ()> {
+        self.reindexer.compactions.write().await
+    }
+
     /// Waits until a purge has begun, durably, or has turned out to have nothing to do.
     pub async fn purge(&self) {
         self.purge_wish.make().await;

@@ -63,6 +63,9 @@ pub async fn win(
             continue;
         };
         looked?;
+        if lookout.leader_lacks_a_disk(volume, enough) {
+            volume.note_removals().await?;
+        }
         let first = &lookout.beats[0];
         *has_seen_led |= known_term.is_some() && first.still_for == 0;
         if known_term.is_some_and(|term| term != first.lead.term) {
@@ -74,7 +77,7 @@ pub async fn win(
             ours != first.lead.term && env.now() - when < settings.absence_timeout
         });
         let (term, is_silent) = (first.lead.term.next(), vacant && !yields || first.still_for >= enough);
-        if (is_silent || lookout.leader_lacks_a_disk(enough))
+        if (is_silent || lookout.leader_lacks_a_disk(volume, enough))
             && volume.arbiter().take_lead(term, address, Some(&first.lead)).await?
         {
             env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
@@ -148,11 +151,11 @@ impl Lookout {
         Ok(())
     }
 
-    fn leader_lacks_a_disk(&self, enough: u32) -> bool {
+    fn leader_lacks_a_disk(&self, volume: &Volume, enough: u32) -> bool {
         let term = self.beats[0].lead.term;
-        self.beats[1..].iter().any(|Beat { lead, still_for }| {
+        self.beats.iter().enumerate().skip(1).any(|(index, Beat { lead, still_for })| {
             let patience = if lead.term == term { OTHER_DISK_PATIENCE } else { UNTAKEN_DISK_PATIENCE };
-            *still_for >= enough.saturating_mul(patience)
+            *still_for >= enough.saturating_mul(patience) && !volume.is_removed(index)
         })
     }
 }

@@ -104,10 +104,14 @@ impl Notes {
     }
 
     /// Where the receipt for all batches before `journal` goes, and its bytes. They must be flushed.
-    pub fn receipts(&self, journal: JournalPos) -> [(DiskAddr, Bytes); 2] {
+    /// If the disk for spares is removed, the next gets the receipt too, and so still gives an old first disk away.
+    pub fn receipts(&self, journal: JournalPos) -> Vec<(DiskAddr, Bytes)> {
         let receipt = Note { serial: 0, journal, progress: Vec::new(), batch: Vec::new() };
         let receipt = Bytes::from(receipt.seal(self.volume.id()));
-        RECEIPT_OFFSETS.map(|offset| (DiskAddr(offset), receipt.clone()))
+        let second = self.volume.second().map(|(index, _)| index).filter(|index| *index != SPARE_DISK);
+        let places =
+            [0].into_iter().chain(second).flat_map(|disk| RECEIPT_OFFSETS.map(|at| DiskAddr::new(disk, at)));
+        places.map(|place| (place, receipt.clone())).collect()
     }
 
     /// Notes the journal's end as it is now, on every disk.

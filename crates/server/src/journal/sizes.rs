@@ -41,6 +41,8 @@ pub struct Sizes {
     pub checkpoint_areas: [u64; 2],
     pub volume: u64,
     pub free: u64,
+    /// The free space of a disk that is leaving. Only the allocator knows that, and takes it out of `free`.
+    pub stranded: u64,
     pub members: u64,
     /// There are runs, or changes that wait in a middle level.
     pub can_merge: bool,
@@ -196,6 +198,7 @@ impl Scales {
             checkpoint_areas: [one.bytes(), other.bytes()],
             volume: accounts.extent.bytes(),
             free: accounts.free_bytes(),
+            stranded: 0,
             members,
             can_merge: !catalog.runs.is_empty() || self.has_spared_leaves,
             can_compact: self.can_compact,

@@ -55,13 +55,14 @@ pub async fn write_batches(
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
         let spare = notes.spare(number, pos, &batch);
-        let needs_receipt = spare.is_none();
+        let lacks_spare = spare.is_none();
         for (addr, piece) in pieces.into_iter().chain(spare) {
             writes.start(addr, vec![piece]).await?;
         }
         // What the records point to was flushed before they were queued.
         writes.flush().await?;
         // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
+        let needs_receipt = lacks_spare || volume.is_removed(shoal_format::note::SPARE_DISK);
         let receipt = needs_receipt.then(|| write_receipt(volume, &notes, end));
         // And damage may take that too, so the store and this server's machine remember.
         // Searches rely on the store's being told before anybody else is: see `search::freshness`.

@@ -7,6 +7,7 @@
 
 mod affordable;
 mod damage;
+mod lending;
 mod plan;
 mod schedule;
 
@@ -45,6 +46,7 @@ pub struct Merger {
     tools: Tools,
     requests: Mutex<Requests>,
     requested: Signal,
+    wish: Mutex<Option<lending::Wish>>,
     /// As of the scheduler's last turn: each shard, and when its oldest run arrived.
     board: Mutex<Vec<(ShardStatus, Option<Instant>)>>,
 }
@@ -61,8 +63,8 @@ enum Setback {
 
 impl Merger {
     pub fn new(tools: Tools) -> Self {
-        let (requests, requested, board) = Default::default();
-        Self { tools, requests, requested, board }
+        let (requests, requested, wish, board) = Default::default();
+        Self { tools, requests, requested, wish, board }
     }
 
     pub fn shards(&self, now: Instant) -> Vec<ShardStatus> {

@@ -24,6 +24,7 @@ use shoal_format::{CommitNo, Ino, Key, KeyRange, TreeVersion};
 use tracing::{error, warn};
 
 use super::affordable::Affordable;
+use super::lending::LentShard;
 use super::plan::{Backlog, Plan, cut_last};
 use super::{Merger, Setback, Tools, middle_bytes};
 use crate::pace::{Work, look_interval};
@@ -109,9 +110,12 @@ impl Scheduler {
             is_hurried || arrivals.iter().flatten().any(|at| now - *at > settings.merge_delay * 3 / 2);
         self.obey_orders();
         if is_short {
-            workers.take_space_back();
+            workers.take_space_back("the volume is nearly full");
         }
         if !allocator.holds_back(Work::Merging) {
+            if !self.is_late {
+                self.lend_shard();
+            }
             self.spread_new_inodes(now);
             // Near the backlog's limits, the older half doesn't wait for its time.
             let runs = &self.backlog.runs;
@@ -244,6 +248,19 @@ impl Scheduler {
                 self.rearrange(place, vec![shard.into()]);
             }
         }
+    }
+
+    fn lend_shard(&mut self) {
+        let main = self.backlog.main.clone();
+        let wish =
+            self.merger.wish.lock().take_if(|(key, _)| !self.tracks[&main.shard_of(key).keys.start].is_busy);
+        let Some((key, borrower)) = wish else { return };
+        let (shard, (_until_dropped, returned)) = (main.shard_of(&key), tokio::sync::oneshot::channel());
+        drop(borrower.send(LentShard { shard: shard.clone(), based_on: main.version, _until_dropped }));
+        self.launch(shard.keys.clone(), 0, async move {
+            let _ = returned.await;
+            Ok(Ok(()))
+        });
     }
 
     fn spread_new_inodes(&mut self, now: Instant) {

@@ -80,7 +80,7 @@ impl Freshness {
         let by_leader = async {
             env.sleep(PATIENCE).await;
             // A new leader takes every disk before it serves.
-            let lead = OptionFuture::from(volume.disks().nth(1).map(|disk| disk.lead()));
+            let lead = OptionFuture::from(volume.second().map(|(_, disk)| disk.lead()));
             matches!(futures::join!(self.ask_leader(env, meter), lead), ((), Some(Ok(lead))) if lead.term == term)
         };
         tokio::select! {

@@ -60,6 +60,9 @@ impl Session<'_> {
                     inos.into_iter().map(async |ino| parts.locks.committed_size(ino).await.unwrap_or(0));
                 Ok(Reply::Sizes(futures::future::join_all(sizes).await))
             }
+            Call::SpansToMove => {
+                Ok(Reply::Keys(parts.backlog.spans_to_move.take(&parts.env, &parts.settings, self.who).await))
+            }
             Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
             Call::ManageSnapshots(request) => {
                 Ok(Reply::SnapshotList(parts.snapshotter.answer(request).await))

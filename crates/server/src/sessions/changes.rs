@@ -15,6 +15,8 @@ pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
+        Order::RemoveDisk(leaving) => parts.reporter.remover.begin(leaving).await,
+        Order::KeepDisk(disk) => parts.reporter.remover.cancel(disk).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,
         Order::GiveUp(listed) => parts.merger.give_up(&listed).await,
         Order::AddDisk { address, serial } => parts.disk_adder.offers.make(address, serial).await,

@@ -56,6 +56,11 @@ struct Offer {
 }
 
 impl Offers {
+    /// A disk has been emptied, and needs its tombstone.
+    pub fn wake(&self) {
+        self.arrived.raise();
+    }
+
     /// Returns once the disk is part of the volume, or is refused.
     pub async fn make(&self, address: String, serial: u64) -> Result<(), Objection> {
         let (answer, answered) = oneshot::channel();
@@ -84,8 +89,23 @@ pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Res
 pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
     let DiskAdder { env, settings, volume, offers, .. } = &*adder;
     book_last_disk(&adder).await?;
+    let emptied = || adder.published.read().state.removals().emptied;
+    // Our predecessor may have written only one copy of the tombstones, or one may have rotted.
+    if let Some(disk) = emptied().into_iter().rfind(|disk| volume.is_removed(*disk)) {
+        volume.remove(disk).await?;
+    }
+    let unburied = || emptied().into_iter().find(|disk| !volume.is_removed(*disk));
     loop {
-        let Offer { address, serial, answer } = offers.arrived.until(|| offers.waiting.lock().pop()).await;
+        offers.arrived.when(|| unburied().is_some() || !offers.waiting.lock().is_empty()).await;
+        // Here, since the tombstone takes over the disk's signpost.
+        if let Some(index) = unburied() {
+            adder.notes.write_now(&adder.published).await?;
+            volume.remove(index).await?;
+            info!(event = "disk_removed", index, "a disk has been removed");
+            env.mark(Mark::DiskRemoved);
+            continue;
+        }
+        let Some(Offer { address, serial, answer }) = offers.waiting.lock().pop() else { continue };
         env.mark(Mark::DiskOffered);
         let silent =
             |_| Error::Unreachable { disk: address.clone(), why: "it doesn't answer the leader".into() };
@@ -124,6 +144,9 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     let (lead, label) = (disk.lead().await?, Label { index, size: disk.size(), serial, ..*volume.label() });
     match read_label(&*disk).await? {
         Ok(found) if volume.labels().any(|ours| *ours == found) => {
+            if volume.is_removed(found.index) {
+                return refuse("was removed from this volume; nothing was changed. Use an empty disk");
+            }
             if is_same(&**volume.reach(found.index).await?, &*disk).await? {
                 return Ok(None);
             }
@@ -181,8 +204,12 @@ async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
     let (disk, label) = adder.volume.disks().zip(adder.volume.labels()).last().expect("there is a disk");
     let space = label.usable();
     let open: Vec<Incarnation> = {
-        let accounts = &adder.published.read().state.accounts;
-        if label.is_founder() || accounts.extent.overlaps(space) {
+        let state = &adder.published.read().state;
+        let accounts = &state.accounts;
+        if label.is_founder()
+            || accounts.extent.overlaps(space)
+            || state.removals().emptied.contains(&label.index)
+        {
             return Ok(());
         }
         accounts.open_members().map(|(who, _)| who).collect()

@@ -47,6 +47,16 @@ struct Appetite {
     /// Bytes of whatever else there is, and extents of what hasn't just rested.
     bytes: u64,
     extents: usize,
+    /// None of this disk's, which is leaving.
+    shunned: Option<usize>,
+}
+
+impl Appetite {
+    /// How many disks it is shared among.
+    fn disks(self, volume: &Volume) -> usize {
+        let gives_space = |disk: &usize| Some(*disk) != self.shunned && !volume.is_removed(*disk);
+        (0..volume.disks().count()).filter(gives_space).count().max(1)
+    }
 }
 
 #[derive(Clone)]
@@ -68,12 +78,14 @@ pub async fn settle(settler: Settler) -> Result<()> {
     let Settler { env, settings, allocator, .. } = &settler;
     let limit = most_at_once(allocator);
     let (mut hurry, mut waiting, mut patrol) = (false, Waiting::default(), Patrol::default());
+    let mut moved_to = Vec::new();
     loop {
+        let stranded = allocator.state.lock().stranded;
         let (is_short, is_crowded) = {
             let accounts = &settler.published.read().state.accounts;
             // Searches may restart sooner than writers be slowed.
             let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
-            (accounts.free_tree_bytes < allocator.target, is_crowded)
+            (accounts.free_tree_bytes < allocator.target + stranded, is_crowded)
         };
         let (mut ripe, mut last_freed) = (ExtentSet::default(), None);
         {
@@ -126,6 +138,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 },
                 bytes: (2 * allocator.target).saturating_sub(pool.bytes()),
                 extents: (most_extents * 3 / 4).saturating_sub(pool.extents()).min(limit),
+                shunned: pool.shunned(),
             }
         };
 
@@ -174,6 +187,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
         };
         allocator.state.lock().settlements += 1;
         allocator.settled.raise();
+        super::leaving::step(&settler, &mut moved_to).await?;
 
         if !more_is_ripe {
             let had_plenty = allocator.state.lock().pool.large_bytes() >= allocator.target / 2;
@@ -230,10 +244,11 @@ async fn settle_once(
     rested.remove_all(&refused);
     let mut new = old.clone();
     new.insert_all(&incoming);
-    let drawn = draw(&new, &rested, appetite, volume.disks().count());
+    let drawn = draw(&new, &rested, appetite, appetite.disks(volume));
     new.remove_all(&drawn);
     let drawn_large: u64 = drawn.iter().filter(|it| free::is_large(*it)).map(|it| it.len).sum();
-    let is_out_of_large = drawn_large < appetite.large && !new.iter().any(free::is_large);
+    let is_out_of_large = drawn_large < appetite.large
+        && !new.iter().any(|it| free::is_large(it) && Some(it.start.disk()) != appetite.shunned);
     if incoming.is_empty() && drawn.is_empty() {
         settler.allocator.state.lock().pool.is_out_of_large = is_out_of_large;
         return Ok(());
@@ -319,18 +334,24 @@ pub async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet) -> Res
 async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite) -> Result<ExtentSet> {
     let mut into = ExtentSet::default();
     // Counting little of each extent makes us reach the other disks' too.
-    let share = appetite.large.div_ceil(volume.disks().count() as u64);
+    let share = appetite.large.div_ceil(appetite.disks(volume) as u64);
     let (mut cursor, mut loaded) = (Cursor::seek(volume, root, &[free::LARGE], Caching::Keep).await?, 0);
     while loaded < appetite.large
         && let Some(found) = extent_at(&cursor, free::LARGE)?
     {
-        into.insert(found);
-        loaded += found.len.min(share);
+        if Some(found.start.disk()) != appetite.shunned {
+            into.insert(found);
+            loaded += found.len.min(share);
+        }
         cursor.next().await?;
     }
     let mut cursor = Cursor::seek(volume, root, &[free::BY_ADDRESS], Caching::Keep).await?;
     for _ in 0..if appetite.bytes > 0 { appetite.extents } else { 0 } {
         let Some(found) = extent_at(&cursor, free::BY_ADDRESS)? else { break };
+        if let Some(disk) = appetite.shunned.filter(|disk| *disk == found.start.disk()) {
+            cursor.skip_to(&free::key_by_end(Extent::whole_disk(disk).end() + 1)).await?;
+            continue;
+        }
         into.insert(found);
         cursor.next().await?;
     }
@@ -343,7 +364,8 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite) -> Result<
 /// Otherwise fragments that no page fits would fill it in the end, and nothing would be reused again.
 fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usize) -> ExtentSet {
     let share = appetite.large.div_ceil(disks as u64).next_multiple_of(SECTOR);
-    let mut candidates: Vec<Extent> = from.iter().collect();
+    let mut candidates: Vec<Extent> =
+        from.iter().filter(|it| Some(it.start.disk()) != appetite.shunned).collect();
     candidates.sort_by_key(|extent| extent.start.offset());
     let mut drawn = ExtentSet::default();
     for mut extent in candidates {

@@ -12,10 +12,12 @@ mod fragments;
 mod free_tree;
 mod grants;
 mod keeper;
+mod leaving;
 mod packed;
 mod patrol;
 mod pool;
 mod rebuild;
+mod relocate;
 mod signposts;
 mod turns;
 mod uptime;
@@ -41,10 +43,11 @@ pub use self::census::free_by_disk;
 use self::discards::Discards;
 pub use self::discards::discard_rested;
 use self::fragments::Fragments;
-pub use self::free_tree::{Settler, settle};
+pub use self::free_tree::{Settler, most_at_once, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::keeper::keep_snapshots;
 pub use self::pool::{Need, Pool, Resort};
+pub use self::relocate::{Pages, relocate};
 use self::uptime::Uptime;
 use crate::journal::{Journal, Ticket};
 use crate::pace::{Holds, Work};
@@ -80,6 +83,8 @@ struct State {
     keeper: keeper::Inbox,
     /// Durably freed space that no snapshot uses, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
+    /// See [`Sizes::stranded`](crate::journal::Sizes::stranded).
+    stranded: u64,
     /// A borrower is waiting, so nothing may rest any longer.
     starving: bool,
     /// Somebody is reading an old state, so space rests for as long as it can be spared.
@@ -124,6 +129,7 @@ impl Allocator {
             fragments: Fragments::new(&accounts.pool, now),
             discards: Discards::default(),
             resting: VecDeque::new(),
+            stranded: 0,
             starving: false,
             pins: 0,
             settlements: 0,
@@ -133,6 +139,7 @@ impl Allocator {
             pressed_until: now,
             awaited_until: now,
         };
+        state.pool.shun(durable.removals().leaving.map(|it| it.disk));
         state.keeper.newest = durable.snapshots().newest();
         state.freed().push_back((now, accounts.resting.clone()));
         Self {
@@ -151,8 +158,9 @@ impl Allocator {
     }
 
     pub fn budget(&self) -> Budget {
-        let sizes = self.journal.sizes();
-        let compacted = self.state.lock().compacted;
+        let mut sizes = self.journal.sizes();
+        let State { compacted, stranded, .. } = *self.state.lock();
+        (sizes.free, sizes.stranded) = (sizes.free.saturating_sub(stranded), stranded);
         let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
         let can_compact =
             self.holds_back(Work::Compacting) || is_any_due && self.env.now() < compacted + LULL;
@@ -227,6 +235,7 @@ impl Allocator {
                 Record::Compacted { .. } | Record::SegmentCut { .. } => {
                     self.state.lock().compacted = self.env.now()
                 }
+                Record::Removal(step) => self.observe_removal(step),
                 Record::Snapshots(Step::Made(made)) => self.state.lock().keeper.newest = Some(made.id),
                 Record::Snapshots(Step::Deleted(_)) => {
                     self.state.lock().keeper.has_news = true;
@@ -255,8 +264,11 @@ impl Allocator {
 
     /// Whether the volume is nearly full, and the pool not just low until its next refill.
     pub fn is_short(&self) -> bool {
-        self.budget().is_short()
-            || self.is_low() && self.journal.ahead(|accounts| accounts.free_tree_bytes).0 < self.target
+        let budget = self.budget();
+        budget.is_short()
+            || self.is_low()
+                && self.journal.ahead(|accounts| accounts.free_tree_bytes).0
+                    < self.target + budget.sizes.stranded
     }
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.

@@ -74,6 +74,9 @@ pub struct Pool {
     data_turn: usize,
     /// What came back from rest and hasn't been used since. Only for counting.
     recycled: ExtentSet,
+    /// The disk that is leaving, and its space, which counts for nothing and is on its way to the free tree.
+    shunned: Option<usize>,
+    aside: ExtentSet,
 }
 
 impl Pool {
@@ -88,9 +91,29 @@ impl Pool {
             turn: 0,
             data_turn: 0,
             recycled,
+            shunned: None,
+            aside: ExtentSet::default(),
         };
         space.iter().for_each(|extent| pool.insert(extent));
         pool
+    }
+
+    pub fn shunned(&self) -> Option<usize> {
+        self.shunned
+    }
+
+    pub fn shun(&mut self, disk: Option<usize>) {
+        self.shunned = disk;
+        let mut space = std::mem::take(&mut self.aside);
+        space.extend(disk.into_iter().flat_map(|disk| self.take_within(Extent::whole_disk(disk))));
+        space.iter().for_each(|extent| self.insert(extent));
+    }
+
+    /// For a settlement that has nothing else. Only that can bring the other disks' space to hand.
+    fn take_aside(&mut self, len: u64) -> Option<Extent> {
+        let taken = self.aside.iter().find(|extent| extent.len >= len)?.split_front(len);
+        self.aside.remove(taken);
+        Some(taken)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -165,6 +188,10 @@ impl Pool {
 
     pub fn insert(&mut self, extent: Extent) {
         assert!(!self.space.overlaps(extent), "{extent} is in the pool twice");
+        if self.shunned == Some(extent.start.disk()) {
+            self.recycled.remove(extent);
+            return self.aside.insert(extent);
+        }
         let before = extent.start.0.checked_sub(1).map(DiskAddr);
         for neighbour in before.into_iter().chain([extent.end()]) {
             if let Some(neighbour) = self.space.around(neighbour) {
@@ -199,7 +226,9 @@ impl Pool {
         let in_one_piece = (!need.likes_crumbs() && !spares_large)
             .then(|| smallest(self, least.max(MIN_LOG_EXTENT)))
             .flatten();
-        let whole = in_one_piece.or_else(|| smallest(self, least))?;
+        let Some(whole) = in_one_piece.or_else(|| smallest(self, least)) else {
+            return ((need, resort) == (Need::FreeTree, Resort::Last)).then(|| self.take_aside(least))?;
+        };
         *(if need == Need::Data { &mut self.data_turn } else { &mut self.turn }) = whole.start.disk() + 1;
         let taken =
             Extent { len: whole.len.min(if is_large(whole) { most_of_large } else { most }), ..whole };
@@ -243,7 +272,11 @@ impl Pool {
     pub fn take_excess(&mut self, most_extents: usize, most_bytes: u64, limit: usize) -> ExtentSet {
         let mut excess = ExtentSet::default();
         let each_disk = most_bytes / 2 / self.by_size.len().max(1) as u64 / SECTOR * SECTOR;
-        for _ in 0..limit {
+        if self.bytes() >= self.reserve / 4 {
+            excess.extend(self.aside.iter().take(limit));
+            self.aside.remove_all(&excess);
+        }
+        for _ in excess.len()..limit {
             let smallest = self.by_size.iter().filter_map(BTreeSet::first).min();
             let smallest = smallest.map(|&(len, start)| Extent { start, len }).filter(|it| !is_large(*it));
             let piece = if self.extents() > most_extents && smallest.is_some() {

@@ -14,6 +14,9 @@ pub async fn redirect(volume: &Volume, signpost: Signpost) -> Result<Signpost> {
         return Ok(signpost);
     };
     let named = volume.open_added(&signpost, Access::Observer).await?;
+    if volume.is_removed(signpost.label.index) {
+        return Ok(signpost);
+    }
     // This server may only have a name of its own for it, which is no use to others.
     if let Some(former) = device.neighbour(&signpost.address)
         && let Ok(former) = former.open(Access::Observer).await

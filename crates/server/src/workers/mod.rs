@@ -212,11 +212,9 @@ impl Workers {
     }
 
     /// For a volume that is nearly full. The helping servers join again, and hold nothing until they get a job.
-    pub fn take_space_back(&self) {
+    pub fn take_space_back(&self, why: &str) {
         let helpers = self.all().into_iter().filter_map(|worker| worker.helper.clone());
-        helpers
-            .filter(|helper| helper.has_space())
-            .for_each(|helper| helper.dismiss("the volume is nearly full"));
+        helpers.filter(|helper| helper.has_space()).for_each(|helper| helper.dismiss(why));
     }
 
     pub fn report(&self) -> Vec<ServerStatus> {

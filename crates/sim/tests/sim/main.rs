@@ -34,6 +34,7 @@ mod paths;
 mod programs;
 mod pruning;
 mod quotas;
+mod removals;
 mod returning_blocks;
 mod rings;
 mod scrubs;

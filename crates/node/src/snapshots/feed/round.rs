@@ -13,6 +13,7 @@ use roaring::RoaringTreemap;
 use shoal_format::inode::Inode;
 use shoal_format::inode::InodeRef;
 use shoal_format::item::Entry;
+use shoal_format::item::Span;
 use shoal_format::key::range;
 use shoal_format::limits::SPAN_BYTES;
 use shoal_format::{Ino, KeyRange, Kind};
@@ -141,6 +142,13 @@ impl Round {
             && let Some(differences) = self.differences.try_next().await?
         {
             for Difference { key, values } in differences {
+                // Its disk was being emptied.
+                if let (Kind::Span, [Some(old), Some(new)]) = (key.kind, &values)
+                    && self.waiting.back().is_none_or(|last| last.ino != key.ino)
+                    && Span::decode(old)?.has_contents_of(&Span::decode(new)?)
+                {
+                    continue;
+                }
                 if self.waiting.back().is_none_or(|last| last.ino != key.ino) {
                     self.waiting.push_back(Delta { ino: key.ino, ..Delta::default() });
                 }

@@ -76,6 +76,7 @@ struct Request {
     doubted: BTreeMap<Holder, bool>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is never stored")]
 enum Verdict {
     Answer(Reply),
     Wait(Owner),

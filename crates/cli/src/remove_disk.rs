@@ -1,0 +1,138 @@
+//! `shoal remove-disk`: gives the order, and shows how far the cluster is with it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use futures::executor::block_on;
+use shoal_cluster::{Bar, Cluster, say};
+use shoal_env::Threads;
+use shoal_format::removal::{Leaving, removed_name};
+use shoal_format::status::Status;
+use shoal_format::wire::Order;
+use shoal_node::Node;
+
+use crate::change::PATIENCE;
+use crate::print;
+use crate::reach::Running;
+
+const LOOK: Duration = Duration::from_millis(250);
+/// What the removal waits for is said once it has lasted for so many looks.
+const LOOKS_TO_MENTION: u32 = 20;
+
+#[derive(Args)]
+#[command(after_help = "The volume stays in use. If this command is interrupted the cluster carries on, \
+                        and running it again shows the progress, or changes the rate.")]
+pub struct RemoveDisk {
+    /// Its number or its address, as `shoal disks` shows them
+    disk: String,
+    /// Move at most this much a second
+    #[arg(long, value_name = "SIZE", value_parser = crate::check::rate, default_value = "100MiB")]
+    rate: u64,
+    /// Empty the disk, and keep it in the volume, unused until --cancel
+    #[arg(long)]
+    empty_only: bool,
+    /// Return once the removal has begun
+    #[arg(long)]
+    no_wait: bool,
+    /// Stop emptying the disk, and use it again
+    #[arg(long, conflicts_with_all = ["rate", "empty_only", "no_wait"])]
+    cancel: bool,
+    #[command(flatten)]
+    cluster: Running,
+}
+
+fn is_removed(status: &Status, disk: usize) -> bool {
+    status.disks.get(disk).is_some_and(|it| it.address.ends_with(&removed_name("")))
+}
+
+impl RemoveDisk {
+    pub fn run(self) -> Result<()> {
+        let config = self.cluster.config()?;
+        let (env, devices) = config.connect(Threads::NODE)?;
+        let ask = || block_on(shoal_cluster::status(&env, &devices, &config.settings));
+        let disk = self.find(&ask()?)?;
+        if self.cancel {
+            block_on(shoal_node::order(&env, &devices, Order::KeepDisk(disk), PATIENCE))?;
+            return print(&format!("Disk {disk} is in use\n"));
+        }
+        ensure!(
+            disk > 0 || self.empty_only,
+            "disk 0 has the journal, so it can only be replaced: empty it with --empty-only, and then move its store"
+        );
+        let leaving = Leaving { disk, bytes_per_s: self.rate, is_kept: self.empty_only };
+        block_on(shoal_node::order(&env, &devices, Order::RemoveDisk(leaving), PATIENCE))?;
+        if self.no_wait {
+            return print(&format!("Disk {disk} is being emptied; `shoal disks` shows how far that is\n"));
+        }
+
+        // Only nodes move file data, so we become one if there is no other.
+        let mut node = None;
+        let watched = self.watch(disk, || {
+            let status = ask()?;
+            if status.removal.is_some()
+                && !status.recovering
+                && status.members.iter().all(|it| !it.connected)
+                && node.is_none()
+            {
+                node = Some(block_on(Node::join(
+                    &env,
+                    devices.clone(),
+                    "remove-disk",
+                    config.settings.clone(),
+                ))?);
+            }
+            Ok(status)
+        });
+        // It has changed nothing that anybody relies on.
+        node.inspect(|node| _ = block_on(node.leave()));
+        watched?;
+        if self.empty_only {
+            return print(&format!(
+                "Disk {disk} is empty, and stays unused until `shoal remove-disk --cancel {disk}`\n"
+            ));
+        }
+        if let Some(dir) = &self.cluster.dir {
+            Cluster::drop_store(dir, disk)?;
+        }
+        print(&format!("Disk {disk} is no longer part of the volume; its store can be stopped for good\n"))
+    }
+
+    /// An address may have been used again.
+    fn find(&self, status: &Status) -> Result<usize> {
+        let wanted = &self.disk;
+        let at = |address: &str| status.disks.iter().rposition(|disk| disk.address == address);
+        let by_number = wanted.parse().ok().filter(|index| *index < status.disks.len());
+        let found = by_number.or(at(wanted)).or(at(&removed_name(wanted)));
+        found.with_context(|| format!("the volume has no disk {wanted:?}; `shoal disks` lists them"))
+    }
+
+    fn watch(&self, disk: usize, mut ask: impl FnMut() -> Result<Status>) -> Result<()> {
+        let (mut bar, mut wait) = (None, (None, 0));
+        loop {
+            let status =
+                ask().context("the removal goes on once the cluster is back; run this again then")?;
+            let removal = match &status.removal {
+                _ if is_removed(&status, disk) => return Ok(()),
+                Some(removal) if removal.leaving.disk == disk => removal,
+                _ => bail!("the removal of disk {disk} was cancelled"),
+            };
+            if let Some(left) = removal.bytes_left {
+                let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20) as usize;
+                let new =
+                    || (Bar::of(format!("Moving {} off disk {disk}", ByteSize(left)), mebibytes(left)), left);
+                let (bar, all) = bar.get_or_insert_with(new);
+                bar.reach(mebibytes(all.saturating_sub(left)));
+                if left == 0 && self.empty_only {
+                    return Ok(());
+                }
+            }
+            wait = (removal.waits_for.clone(), if wait.0 == removal.waits_for { wait.1 + 1 } else { 0 });
+            if let (Some(what), LOOKS_TO_MENTION) = &wait {
+                say(format_args!("shoal: waiting for {what}"));
+            }
+            std::thread::sleep(LOOK);
+        }
+    }
+}
