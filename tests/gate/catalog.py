@@ -26,7 +26,8 @@ def linters() -> list[Job]:
         "clippy": ["cargo", "clippy", "--locked", "--workspace", "--all-targets", "--", "-D", "warnings"],
         "doctests": ["cargo", "test", "--locked", "--workspace", "--doc"],
         "ruff": [f"{tools}/ruff", "check", "--no-cache"],
-        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "tests/gate"],
+        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "tests/gate", "packaging/settings.py"],
+        "settings": ["sh", "-c", "python3 packaging/settings.py markdown | diff docs/settings.md -"],
         "promises": ["tests/promises/selftest"],
     }
     return [
@@ -111,7 +112,8 @@ def new_seeds(seed: int, shoal: Path) -> list[Job]:
         job = Job(f"seeds/promises-{profile}-{seed}", [], needs={"python"}, like="seeds/promises")
         job.command = [str(promises / "run"), f"--profile={profile}", f"--seed={seed}", "--secs=60"]
         job.command.append(f"--keep={job.kept_logs}/record")
-        job.environment["SHOAL"] = str(shoal)
+        # A release build has no misdeeds.
+        job.environment["SHOAL"] = str(TARGET / "debug/shoal" if profile == "misdeeds" else shoal)
         if profile == "rolling":
             job.needs = {"next release"}
         jobs.append(job)

@@ -15,6 +15,7 @@ mod disks;
 mod du;
 mod fstab;
 mod give_up;
+mod keys;
 mod local;
 mod log_queue;
 mod logging;
@@ -27,6 +28,7 @@ mod query;
 mod quota;
 mod reach;
 mod remove_disk;
+mod repair;
 mod run;
 mod scrub;
 mod search;
@@ -122,6 +124,9 @@ enum Command {
     Scrub(scrub::Scrub),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
+    /// Issue, revoke or list the keys of single machines
+    #[command(subcommand)]
+    Keys(keys::Keys),
     /// Say which disk is the volume, after a move, a restore or a copy
     Claim(claim::Claim),
     /// Show each disk's use, latency and errors
@@ -136,6 +141,8 @@ enum Command {
     Evict(change::Evict),
     /// List the files that damaged blocks hold up, and let them go for good
     GiveUp(give_up::GiveUp),
+    /// Rebuild the names that damage has taken, and put what is left of damaged files in lost+found
+    Repair(repair::RepairVolume),
     /// Serve one disk
     Store(store::Store),
     /// Run a server, which stands by until it can lead
@@ -190,6 +197,7 @@ impl Command {
             Command::Check(check) => check.run(),
             Command::Scrub(scrub) => scrub.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
+            Command::Keys(keys) => keys.run(),
             Command::Claim(claim) => claim.run(),
             Command::Disks(disks) => disks.run(),
             Command::RemoveDisk(remove) => remove.run(),
@@ -197,6 +205,7 @@ impl Command {
             Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),
+            Command::Repair(repair) => repair.run(),
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),

@@ -17,6 +17,10 @@ pub enum Mark {
     /// A disk answered a read with an error.
     ReadError,
     HandshakeEvicted,
+    /// What a node has served, snapshots included.
+    FileRead,
+    FileBytesRead,
+    SearchServed,
 
     // In the server.
     ElectionWon,
@@ -107,6 +111,8 @@ pub enum Mark {
     DataDamageFound,
     DamageMended,
     DamageGivenUp,
+    /// A repair has ended.
+    Repaired,
     ShardSplit,
     ShardsJoined,
     /// A run's range crossed from one shard into the next, so they had to be merged in one job.
@@ -167,6 +173,8 @@ pub enum Mark {
     SearchWaitedForLeader,
     /// A filter was built of the tags in a chunk that waits.
     ChunkFiltered,
+    /// A searching standby fetched a merged page or a digest, to keep it in memory.
+    PagePinned,
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,

@@ -28,17 +28,24 @@ pub const SCRUB: &str = "scrub";
 pub const SHORT_ITEMS: &str = "short_items";
 /// The volume has had a [snapshot](crate::snapshot).
 pub const SNAPSHOTS: &str = "snapshots";
+/// Inodes may have [flags](crate::flags).
+pub const FLAGS: &str = "flags";
+/// Some machine has been issued [its own key](crate::machine_keys).
+pub const KEYS: &str = "keys";
 /// A silent node may [forfeit](crate::forfeit) locks.
 pub const FORFEITS: &str = "forfeits";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
+/// The volume has had a [repair](crate::repair).
+pub const REPAIR: &str = "repair";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
 /// A disk has been told to [leave](crate::removal).
 pub const REMOVALS: &str = "removals";
 
 /// All that this program knows.
-const KNOWN: &[&str] = &[FORFEITS, PARITY, RELEASE, REMOVALS, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] =
+    &[FLAGS, FORFEITS, KEYS, PARITY, RELEASE, REMOVALS, REPAIR, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

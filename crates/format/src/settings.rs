@@ -191,7 +191,7 @@ settings! {
     /// Off by default. It leaves the disk and the cores to others; that gain wasn't measured. It is off because writers
     /// are slowed, and by too much: with compaction held to 200,000 files a second they made about 150,000. Turn it on
     /// if compaction starves others, or to rehearse a backlog, and set `backlog_entries` to three seconds' worth.
-    /// See journal/40-compaction-that-keeps-up.md, and docs/compaction.md for the runs.
+    /// See journal/40-compaction-that-keeps-up.md, and journal/measurements/compaction.md for the runs.
     compact_entries_per_s: u64 = 0,
     /// A list of inodes is cut after this many, so that an AND can skip the rest undecoded.
     list_entries: u64 = 1024,
@@ -216,11 +216,12 @@ settings! {
     /// as the schedule says. Turn it on, on every server, if the volume has room for that. See journal/decisions/snapshots.md.
     snapshot_schedule: Schedule = Schedule::default(),
 
-    /// For fault tests only: what this server does wrong, on purpose, while it helps another.
+    /// For fault tests only: what this server does wrong, on purpose, while it helps another. A release build lacks it.
     ///
     /// Off by default, since it spoils real jobs. It shows that the leader notices each misdeed, and gains nothing
     /// that could be measured. Turn it on only in a test. See journal/76-what-can-go-wrong-with-a-helping-server.md.
     #[doc(hidden)]
+    #[cfg_attr(not(debug_assertions), serde(skip))]
     test_misdeed: Misdeed = Misdeed::None,
 }
 
@@ -258,6 +259,9 @@ pub enum Misdeed {
 }
 
 impl Misdeed {
+    /// Only a build with assertions, as tests use, has their code.
+    pub const ARE_BUILT: bool = cfg!(debug_assertions);
+
     pub const EACH: [Self; 9] = {
         use Misdeed::*;
         [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, FreesRun, OtherKind, FalseDamage]

@@ -11,7 +11,9 @@ use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
 use crate::forfeit::Forfeiting;
+use crate::machine_keys::MachineKeys;
 use crate::record::{Merge, Record, Refusal, require};
+use crate::repair::Correction;
 use crate::shard::{self, Shard};
 use crate::snapshot::Snapshots;
 use crate::superblock::Label;
@@ -67,6 +69,10 @@ impl State {
 
     pub fn snapshots(&self) -> Snapshots {
         self.features.state(features::SNAPSHOTS).expect("it is checked as a checkpoint is read")
+    }
+
+    pub fn machine_keys(&self) -> MachineKeys {
+        self.features.state(features::KEYS).expect("it is checked as a checkpoint is read")
     }
 
     pub fn forfeiting(&self) -> Forfeiting {
@@ -134,7 +140,13 @@ impl State {
                 .ok_or(Refusal("the volume lacks the feature for totals".into()))?;
             return totals.take_step(step).map(|()| ExtentSet::default());
         }
-        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge));
+        if let Record::Keys(change) = record {
+            require!(self.features.has(features::KEYS), "the volume lacks the feature for keys");
+            self.features.set_state(features::KEYS, &self.machine_keys().after(change)?);
+            return Ok(ExtentSet::default());
+        }
+        let loses_items = matches!(record, Record::Merged { merge, .. } if self.gives_up(merge))
+            || matches!(record, Record::Corrected(Correction::Ledgers { .. }));
         let mut snapshots = None;
         if let Record::Snapshots(step) = record {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");

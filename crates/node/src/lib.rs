@@ -29,6 +29,7 @@ mod operator;
 mod orphans;
 mod pacing;
 mod quotas;
+mod repair;
 mod rings;
 mod search;
 mod session;
@@ -57,8 +58,9 @@ pub use crate::fs::{
 };
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
-pub use crate::operator::{disks, order, status};
+pub use crate::operator::{disks, order, revoke_key, status};
 pub use crate::quotas::ListedQuota;
+pub use crate::repair::{Fate, Finding, Repair, RepairPlan};
 pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,

@@ -13,7 +13,7 @@
 //! | `sessions` | Connections, and their requests |
 //! | `disks` | Its account of each disk |
 //! | `status`, `search`, `spread`, `snapshots`, `totals` | The leader's account of itself; its part in searches; standbys that grant locks; makes and deletes snapshots; who has how much |
-//! | `scrub`, `removal` | Reads the whole volume, slowly, to find damage; empties a disk |
+//! | `scrub`, `keys`, `removal` | Reads the whole volume, slowly, to find damage; lists and revokes the keys of machines; empties a disk |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -32,6 +32,7 @@ mod duty;
 mod election;
 mod events;
 mod journal;
+mod keys;
 mod leader;
 mod locks;
 mod members;
@@ -39,7 +40,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
-mod removal;
+mod repair;
 mod scrub;
 mod search;
 mod sessions;
@@ -174,7 +175,7 @@ impl Server {
                 };
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.has_copy(), &replaced) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);

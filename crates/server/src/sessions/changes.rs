@@ -4,6 +4,7 @@
 use shoal_env::Mark;
 use shoal_format::Incarnation;
 use shoal_format::accounts::Standing;
+use shoal_format::features::FLAGS;
 use shoal_format::record::Record;
 use shoal_format::wire::{Objection, Order};
 use tracing::warn;
@@ -11,13 +12,26 @@ use tracing::warn;
 use super::Parts;
 
 /// Returns once the change is complete and durable.
-pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
+pub async fn obey(parts: &std::sync::Arc<Parts>, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
+        Order::AllowFlags if parts.published.read().state.features.has(FLAGS) => Ok(()),
+        Order::AllowFlags => {
+            let turning_on = parts.journal.append(Record::FeatureOn { name: FLAGS.into() });
+            turning_on.await.map_err(|why| Objection { why: why.0, may_pass: false })
+        }
+        Order::Keys(order) => parts.keys.obey(order).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
         Order::RemoveDisk(leaving) => parts.reporter.remover.begin(leaving).await,
         Order::KeepDisk(disk) => parts.reporter.remover.cancel(disk).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,
+        Order::Repair { by, stage } => {
+            let ours = parts.clone();
+            parts
+                .env
+                .start(shoal_env::Lane::Bulk, async move { crate::repair::obey(&ours, by, stage).await })
+                .await
+        }
         Order::GiveUp(listed) => parts.merger.give_up(&listed).await,
         Order::AddDisk { address, serial } => parts.disk_adder.offers.make(address, serial).await,
     }

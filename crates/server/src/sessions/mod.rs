@@ -54,12 +54,15 @@ pub struct Parts {
     pub merger: Arc<Merger>,
     pub compactor: Arc<Compactor>,
     pub reporter: Arc<Reporter>,
+    pub keys: Arc<crate::keys::KeyKeeper>,
     pub searches: Arc<Searches>,
     pub snapshotter: Arc<Snapshotter>,
     pub accountant: Arc<Accountant>,
     pub spreader: Arc<Spreader>,
     /// Held by the one long declaration that is being entered.
     pub turn_to_declare: tokio::sync::Mutex<()>,
+    /// Held by the stage of a repair that is under way.
+    pub turn_to_repair: tokio::sync::Mutex<()>,
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
@@ -75,6 +78,7 @@ pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future
 
 async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
+    let key = shoal_env::peer_key(&stream);
     let (release, (mut reader, outbox, writing)) =
         env.timeout(patience, shoal_env::handshake::as_server(env, stream)).await??;
     let mut writing = Box::pin(writing);
@@ -82,11 +86,12 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         let hello = reader.read_bytes_with(|| outbox.send(&Greeting::Working));
         greet(parts, release, &env.timeout(patience, hello).await??, &outbox).await
     };
-    let (peer, _entry) = tokio::select! {
+    let (peer, entry) = tokio::select! {
         biased;
         greeted = greeting => greeted?.unzip(),
         written = &mut writing => return written,
     };
+    entry.iter().for_each(|entry| entry.note_key(key));
     let peer = match (peer, parts.searches.clone()) {
         (Some(Peer::Searcher(who)), searches) => {
             return search::serve(searches, who, reader, outbox, writing).await;

@@ -13,6 +13,7 @@ mod free_tree;
 mod grants;
 mod keeper;
 mod leaving;
+mod leaks;
 mod packed;
 mod patrol;
 mod pool;
@@ -46,6 +47,7 @@ use self::fragments::Fragments;
 pub use self::free_tree::{Settler, most_at_once, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::keeper::keep_snapshots;
+pub use self::leaks::free_leaks;
 pub use self::pool::{Need, Pool, Resort};
 pub use self::relocate::{Pages, relocate};
 use self::uptime::Uptime;
@@ -74,6 +76,8 @@ pub struct Allocator {
     /// There may be more to discard.
     ripened: Signal,
     keeper_wanted: Signal,
+    /// Held by whoever frees space that nothing leads to, so that it isn't freed twice.
+    finding_leaks: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -154,6 +158,7 @@ impl Allocator {
             settled: Signal::default(),
             ripened: Signal::default(),
             keeper_wanted: Signal::default(),
+            finding_leaks: Default::default(),
         }
     }
 

@@ -12,9 +12,11 @@ use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
-use shoal_env::{Env, Host, Instant, Lane, Listener, Mark, Marks, Milestone, Side, Stream};
+use shoal_env::{Env, Host, Instant, Lane, Listener, Mark, Marks, Milestone, Revocations, Side, Stream};
 use shoal_format::Timestamp;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Machine, Task, World, nanos, net};
 
@@ -36,6 +38,8 @@ pub struct Process {
     pub(super) world: Arc<World>,
     me: Weak<Process>,
     release: Release,
+    key: Option<KeyId>,
+    revocations: Arc<Revocations>,
     marks: Arc<Marks>,
     witness: Box<dyn Fn(Milestone) + Send + Sync>,
     /// Its clock's reading at the start of the world, and its thousandths for each true second.
@@ -52,6 +56,14 @@ struct State {
     parked: Vec<Waker>,
     fuse: Option<Fuse>,
     wall_offset: i128,
+    singled_out: Option<SingledOut>,
+}
+
+struct SingledOut {
+    /// It is the last that was polled while this mark had this count.
+    task: u64,
+    by: (Mark, u64),
+    is_starved: bool,
 }
 
 struct Fuse {
@@ -72,6 +84,8 @@ impl World {
             world: self.clone(),
             me: me.clone(),
             release: self.installed.lock().get(&machine).cloned().unwrap_or_else(Release::ours),
+            key: self.keys.lock().get(&machine).copied(),
+            revocations: Arc::default(),
             marks: Arc::default(),
             witness: Box::new(witness),
             epoch: self.draw(|random| random.random_range(1..1 << 50)),
@@ -132,10 +146,23 @@ impl Process {
             Some(Fuse { lit_by: mark.map(|mark| (mark, self.count(mark))), sends, blow });
     }
 
+    /// Picks the task that next makes `mark`, for [`Process::starve`].
+    pub fn single_out(&self, mark: Mark) {
+        self.state.lock().singled_out =
+            Some(SingledOut { task: 0, by: (mark, self.count(mark)), is_starved: false });
+    }
+
+    /// Pauses that task alone, as when its thread gets no processor.
+    pub fn starve(&self) {
+        let mut state = self.state.lock();
+        let picked = state.singled_out.as_mut().filter(|it| self.count(it.by.0) > it.by.1);
+        picked.expect("a task has been singled out").is_starved = true;
+    }
+
     /// Ends a pause, and calls off a later blow.
     pub fn relieve(&self) {
         let mut state = self.state.lock();
-        (state.paused_until, state.fuse) = (0, None);
+        (state.paused_until, state.fuse, state.singled_out) = (0, None, None);
         drop(state);
         self.arc().wake();
     }
@@ -155,9 +182,14 @@ impl Process {
     }
 
     /// Whether a task may be polled. If the process is paused, `waker` is woken when it goes on.
-    pub(super) fn runs_or_parks(&self, waker: &Waker) -> bool {
+    pub(super) fn runs_or_parks(&self, task: u64, waker: &Waker) -> bool {
         let mut state = self.state.lock();
-        let is_paused = self.world.now() < state.paused_until;
+        let mut is_paused = self.world.now() < state.paused_until;
+        match &mut state.singled_out {
+            Some(picked) if self.count(picked.by.0) == picked.by.1 => picked.task = task,
+            Some(picked) => is_paused |= picked.is_starved && picked.task == task,
+            None => {}
+        }
         if is_paused && state.death.is_none() {
             state.parked.push(waker.clone());
         }
@@ -232,8 +264,27 @@ impl Host for Process {
         Ok(net::listen(&self.arc(), address))
     }
 
-    async fn secure(&self, stream: Stream, _: Side) -> io::Result<Stream> {
-        Ok(stream)
+    /// Each end is taken at its word. Zero is the cluster's key.
+    async fn authenticate(&self, mut stream: Stream, _: Side) -> io::Result<(Stream, Option<KeyId>)> {
+        if !self.has_keys() {
+            return Ok((stream, None));
+        }
+        stream.write_u64(self.key.map_or(0, |key| key.0)).await?;
+        stream.flush().await?;
+        let theirs = stream.read_u64().await?;
+        Ok((stream, (theirs != 0).then_some(KeyId(theirs))))
+    }
+
+    fn has_keys(&self) -> bool {
+        !self.world.keys.lock().is_empty()
+    }
+
+    fn own_key(&self) -> Option<KeyId> {
+        self.key
+    }
+
+    fn revocations(&self) -> &Arc<Revocations> {
+        &self.revocations
     }
 
     fn witness(&self, milestone: Milestone) {

@@ -54,6 +54,12 @@ scenarios! {
         a_seek_far_back_in_a_directory_is_exact: "--nodes 2 --servers 1",
         what_is_removed_while_open_can_still_be_looked_at: "--nodes 2",
     }
+    immutable {
+        no_call_on_any_node_changes_a_file_or_a_directory: "--nodes 2 --servers 2",
+        a_file_that_could_be_stored_to_is_busy: "--nodes 2 --servers 1 --set lease=1h",
+        a_store_on_a_node_that_was_not_heard_is_refused_at_its_sync: "--nodes 2 --servers 1",
+        a_program_under_shoal_run_is_refused_too: "--nodes 2 --servers 1 --set lease=1h",
+    }
     directories {
         a_listing_goes_on_from_its_offset_on_any_node_and_after_a_restart: "--nodes 3 --servers 1",
         an_offset_whose_name_has_gone_is_exact_or_refused: "--nodes 3 --servers 1",
@@ -209,6 +215,7 @@ scenarios! {
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
+        a_sweep_during_a_test_for_pins_loses_no_read_and_fails_no_sync: "--nodes 2 --servers 1 --set lease=2s --set lock_idle_time=1h",
         only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
         a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
         late_bytes_undo_no_call_of_another_nodes_that_puts_the_old_ones_back: "--nodes 2 --servers 1 --set lease=5s",
