@@ -44,8 +44,20 @@ pub const TOTALS: &str = "totals";
 pub const REMOVALS: &str = "removals";
 
 /// All that this program knows.
-const KNOWN: &[&str] =
-    &[FLAGS, FORFEITS, KEYS, PARITY, RELEASE, REMOVALS, REPAIR, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[
+    FLAGS,
+    FORFEITS,
+    KEYS,
+    PARITY,
+    RELEASE,
+    REMOVALS,
+    REPAIR,
+    RESERVE,
+    SCRUB,
+    SHORT_ITEMS,
+    SNAPSHOTS,
+    TOTALS,
+];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

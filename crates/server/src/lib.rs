@@ -40,6 +40,7 @@ mod merge;
 mod mkfs;
 mod pace;
 mod probes;
+mod removal;
 mod repair;
 mod scrub;
 mod search;

@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_env::Signal;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
 use shoal_format::removal::removed_name;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS};
@@ -173,6 +174,14 @@ impl Disk for Handle {
 
     fn release(&self) -> Option<Release> {
         self.disk()?.release()
+    }
+
+    fn key(&self) -> Option<KeyId> {
+        self.disk()?.key()
+    }
+
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        Ok(pass_on!(self.revoke(keys)).unwrap_or_default())
     }
 
     fn failure(&self) -> Option<Error> {
