@@ -44,7 +44,9 @@ pub fn describe_removal(RemovalStatus { leaving, bytes_left, waits_for }: &Remov
     let (disk, rate) = (leaving.disk, ByteSize(leaving.bytes_per_s));
     let wait = waits_for.as_ref().map(|what| format!("; waiting for {what}")).unwrap_or_default();
     match bytes_left {
-        Some(0) => format!("disk {disk} is empty, and unused"),
+        Some(0) if leaving.is_kept => {
+            format!("disk {disk} is empty and unused, but still part of the volume")
+        }
         Some(left) => {
             format!("disk {disk} is being emptied at {rate}/s, with {} to go{wait}", ByteSize(*left))
         }

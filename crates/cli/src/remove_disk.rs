@@ -52,7 +52,11 @@ impl RemoveDisk {
         let config = self.cluster.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
         let ask = || block_on(shoal_cluster::status(&env, &devices, &config.settings));
-        let disk = self.find(&ask()?)?;
+        let status = ask()?;
+        let disk = self.find(&status)?;
+        if is_removed(&status, disk) && !self.cancel {
+            return self.finish(disk);
+        }
         if self.cancel {
             block_on(shoal_node::order(&env, &devices, Order::KeepDisk(disk), PATIENCE))?;
             return print(&format!("Disk {disk} is in use\n"));
@@ -93,6 +97,10 @@ impl RemoveDisk {
                 "Disk {disk} is empty, and stays unused until `shoal remove-disk --cancel {disk}`\n"
             ));
         }
+        self.finish(disk)
+    }
+
+    fn finish(&self, disk: usize) -> Result<()> {
         if let Some(dir) = &self.cluster.dir {
             Cluster::drop_store(dir, disk)?;
         }

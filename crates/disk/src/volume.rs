@@ -240,8 +240,7 @@ impl Volume {
             let tombstone = Tombstone { label: *label, address, signpost, is_final: false };
             named.2.change(*access, |table| _ = table.insert(index, tombstone)).await?;
         }
-        named.2.change(*access, |table| _ = table.entry(index).and_modify(|it| it.is_final = true)).await?;
-        named.2.refresh().await
+        named.2.change(*access, |table| _ = table.entry(index).and_modify(|it| it.is_final = true)).await
     }
 
     /// A handle of the caller's own on the disk that `signpost` leads to.

@@ -24,7 +24,7 @@ pub const NOTE_OFFSETS: [u64; 2] = [512 << 10, 768 << 10];
 const _: () =
     assert!(journal::batch_len(journal::progress_bytes(DiskAddr::MAX_DISKS)) + SECTOR <= NOTE_BYTES);
 
-/// A sector each, on the first disk. Damage that reaches from the journal to both has taken the superblocks too.
+/// A sector each, on the first disk, and on the next once that for spares is removed. Damage that reaches from the journal to both has taken the superblocks too.
 pub const RECEIPT_OFFSETS: [u64; 2] = [96 << 10, 160 << 10];
 
 /// The disk that has the spares. The journal itself is on disk 0.

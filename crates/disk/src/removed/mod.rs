@@ -64,9 +64,10 @@ impl Tombstones {
         let copies =
             try_join_all(TOMBSTONE_OFFSETS.map(|at| read_note(&**disk, label, at, NOTE_BYTES))).await?;
         let newest = copies.iter().flatten().max_by_key(|note| note.serial);
-        let table = newest.map(|note| codec::decode(&note.batch, "tombstones")).transpose()?;
+        let stored = newest.map(|note| codec::decode::<Table>(&note.batch, "tombstones")).transpose()?;
         Ok((
-            table.unwrap_or_default(),
+            // If both copies are damaged, the next change writes them again from memory.
+            stored.unwrap_or_else(|| self.known.lock().clone()),
             [0, 1].map(|copy| copies[copy].as_ref().map_or(0, |note| note.serial)),
         ))
     }
@@ -74,6 +75,10 @@ impl Tombstones {
     /// Reads them, and closes the disks that have one.
     pub async fn refresh(&self) -> Result<()> {
         let (table, _) = self.read().await?;
+        // The operator is told what the leader knows, and may scrap the disk at once. So that must have been flushed.
+        if self.writing.try_lock().is_err() {
+            return Ok(());
+        }
         self.known.lock().extend(table.into_iter().filter(|(_, tombstone)| tombstone.is_final));
         self.handles().iter().for_each(|handle| handle.close_if_removed());
         Ok(())
@@ -81,7 +86,7 @@ impl Tombstones {
 
     /// Durably. The older copy is written first, so a crash leaves one that is whole and lacks only this change.
     pub async fn change(&self, access: Access, change: impl FnOnce(&mut Table)) -> Result<()> {
-        let _alone = self.writing.lock().await;
+        let alone = self.writing.lock().await;
         let (mut table, serials) = self.read().await?;
         change(&mut table);
         let (serial, batch) = (serials[0].max(serials[1]) + 1, codec::encode(&table));
@@ -96,7 +101,8 @@ impl Tombstones {
             disk.write(TOMBSTONE_OFFSETS[copy], note.clone()).await?;
             disk.flush().await?;
         }
-        Ok(())
+        drop(alone);
+        self.refresh().await
     }
 
     /// Ends the calls that wait for a removed disk. It reads nothing while all disks answer.

@@ -105,13 +105,18 @@ impl Notes {
 
     /// Where the receipt for all batches before `journal` goes, and its bytes. They must be flushed.
     /// If the disk for spares is removed, the next gets the receipt too, and so still gives an old first disk away.
-    pub fn receipts(&self, journal: JournalPos) -> Vec<(DiskAddr, Bytes)> {
-        let receipt = Note { serial: 0, journal, progress: Vec::new(), batch: Vec::new() };
-        let receipt = Bytes::from(receipt.seal(self.volume.id()));
-        let second = self.volume.second().map(|(index, _)| index).filter(|index| *index != SPARE_DISK);
-        let places =
-            [0].into_iter().chain(second).flat_map(|disk| RECEIPT_OFFSETS.map(|at| DiskAddr::new(disk, at)));
-        places.map(|place| (place, receipt.clone())).collect()
+    pub async fn receipts(&self, journal: JournalPos) -> Result<Vec<(DiskAddr, Bytes)>> {
+        let on = |disk, progress| {
+            let receipt = Note { serial: 0, journal, progress, batch: Vec::new() };
+            let receipt = Bytes::from(receipt.seal(self.volume.id()));
+            RECEIPT_OFFSETS.map(|offset| (DiskAddr::new(disk, offset), receipt.clone()))
+        };
+        let mut receipts = Vec::from(on(0, Vec::new()));
+        if let Some((second, _)) = self.volume.second().filter(|(index, _)| *index != SPARE_DISK) {
+            // Only the first disk's, so that it fits its sector.
+            receipts.extend(on(second, self.progress().await?[..1].into()));
+        }
+        Ok(receipts)
     }
 
     /// Notes the journal's end as it is now, on every disk.

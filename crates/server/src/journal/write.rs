@@ -98,7 +98,7 @@ pub async fn write_batches(
 
 async fn write_receipt(volume: &Volume, notes: &Notes, end: JournalPos) -> Result<()> {
     let mut writes = Writes::new(volume);
-    for (addr, receipt) in notes.receipts(end) {
+    for (addr, receipt) in notes.receipts(end).await? {
         writes.start(addr, vec![receipt]).await?;
     }
     writes.flush().await

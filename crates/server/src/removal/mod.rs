@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use parking_lot::Mutex;
 use shoal_disk::{Result, Volume};
 use shoal_env::Env;
-use shoal_format::features::REMOVALS;
+use shoal_format::features::{RELEASE, REMOVALS};
 use shoal_format::record::Record;
 use shoal_format::removal::{Leaving, RemovalStatus, Step};
 use shoal_format::state::State;
@@ -93,6 +93,9 @@ impl Remover {
     fn check_can_leave(&self, disk: usize) -> Result<(), String> {
         let budget = self.allocator.budget();
         let state = &self.published.read().state;
+        if !state.features.has(RELEASE) {
+            return Err("the volume is as an earlier release left it; run `shoal upgrade` first".into());
+        }
         let size = state.disks.get(&disk).ok_or(format!("the volume has no disk {disk}"))?.label.usable().len;
         let needed = size + budget.reserve();
         match needed.saturating_sub(budget.spare(Need::Data) + state.accounts.granted.bytes()) {
@@ -135,7 +138,9 @@ impl Remover {
             named_snapshot(state)
                 .map(|name| format!("snapshot {name:?} to be deleted, if that holds the rest")),
         ];
-        let waits_for = reasons.into_iter().flatten().next().filter(|_| bytes_left != Some(0));
+        // A little of what a snapshot holds can still be resting, and is then counted as free.
+        let is_done = leaving.is_kept && bytes_left == Some(0);
+        let waits_for = reasons.into_iter().flatten().next().filter(|_| !is_done);
         Some(RemovalStatus { leaving, bytes_left, waits_for })
     }
 

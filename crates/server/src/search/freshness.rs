@@ -21,6 +21,8 @@ use shoal_format::follow::Proposal;
 use shoal_format::journal::JournalPos;
 use shoal_format::wire::Cost;
 
+use crate::view;
+
 /// Several round trips. After that a machine has stalled or a packet is lost, and the other way may be quicker.
 const PATIENCE: Duration = Duration::from_millis(20);
 
@@ -62,6 +64,7 @@ impl Freshness {
         &self,
         env: &Env,
         volume: &Volume,
+        copy: &view::Reader,
         term: Term,
         searches: u64,
         meter: &Meter,
@@ -79,9 +82,11 @@ impl Freshness {
         };
         let by_leader = async {
             env.sleep(PATIENCE).await;
-            // A new leader takes every disk before it serves.
-            let lead = OptionFuture::from(volume.second().map(|(_, disk)| disk.lead()));
+            // A new leader takes every disk before it serves, but for those that were emptied. We may know that only now.
+            let second = volume.second();
+            let lead = OptionFuture::from(second.map(|(_, disk)| disk.lead()));
             matches!(futures::join!(self.ask_leader(env, meter), lead), ((), Some(Ok(lead))) if lead.term == term)
+                && second.is_some_and(|(index, _)| !copy.read().state.removals().emptied.contains(&index))
         };
         tokio::select! {
             biased;

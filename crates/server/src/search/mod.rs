@@ -157,7 +157,8 @@ pub async fn answer(
             Call::Cache(_) | Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. },
         ) => {}
         (Role::Follower(freshness, _), _) => {
-            let catching_up = freshness.catch_up(&searches.env, volume, searches.term, count, &meter);
+            let catching_up =
+                freshness.catch_up(&searches.env, volume, &searches.published, searches.term, count, &meter);
             (is_confirmed, ()) = futures::join!(catching_up, matching::read_ahead(searches, volume, &call));
         }
     }

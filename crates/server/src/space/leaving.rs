@@ -19,6 +19,12 @@ impl Allocator {
         self.state.lock().pool.shunned()
     }
 
+    /// Its space leaves the budget as the record is queued, which is before we observe that.
+    pub(super) fn has_leaving_disk_on_the_books(&self) -> bool {
+        let space = self.leaving().map(Extent::whole_disk);
+        space.is_some_and(|space| self.journal.ahead(|accounts| accounts.extent.overlaps(space)).0)
+    }
+
     /// So much of this disk is free, and counts for nobody.
     pub fn note_stranded(&self, disk: usize, bytes: u64) {
         let state = &mut *self.state.lock();

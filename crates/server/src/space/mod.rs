@@ -164,7 +164,10 @@ impl Allocator {
 
     pub fn budget(&self) -> Budget {
         let mut sizes = self.journal.sizes();
-        let State { compacted, stranded, .. } = *self.state.lock();
+        let State { compacted, mut stranded, .. } = *self.state.lock();
+        if stranded > 0 && !self.has_leaving_disk_on_the_books() {
+            stranded = 0;
+        }
         (sizes.free, sizes.stranded) = (sizes.free.saturating_sub(stranded), stranded);
         let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
         let can_compact =

@@ -296,13 +296,17 @@ fn run(seed: u64, twist: Option<Twist>) -> Outcome {
     })
 }
 
+pub fn seeds_from(variable: &str, usual: &str) -> Range<u64> {
+    let seeds = std::env::var(variable).unwrap_or(usual.into());
+    let (from, to) = seeds.split_once("..").expect("a range");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
 /// A seed takes many seconds, so they run a few at a time, and with no limit on the wall's clock.
 fn run_seeds(usual: &str, twist: fn(u64) -> Option<Twist>) {
     const THREADS: usize = 6;
     shoal_sim::show_logs("off");
-    let seeds = std::env::var("FILL_SEEDS").unwrap_or(usual.into());
-    let (from, to) = seeds.split_once("..").expect("a range");
-    let seeds: Range<u64> = from.parse().unwrap()..to.parse().unwrap();
+    let seeds = seeds_from("FILL_SEEDS", usual);
     std::thread::scope(|scope| {
         for first in 0..THREADS {
             let seeds = seeds.clone().skip(first).step_by(THREADS);

@@ -133,17 +133,23 @@ fn a_standby_that_is_paused_killed_or_cut_off_from_the_leader_costs_a_search_onl
 
 #[test]
 fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
-    follow_a_deposed_leader(1);
+    follow_a_deposed_leader(1, false);
 }
 
 /// A standby drops its copy when it sees a new term, but it looks at all disks together, and here one never answers.
 #[test]
 fn a_standby_that_the_first_store_tells_of_a_later_term_confirms_nothing() {
-    follow_a_deposed_leader(2);
+    follow_a_deposed_leader(2, false);
 }
 
-/// The standby reaches all of the `disks` but the last.
-fn follow_a_deposed_leader(disks: usize) {
+/// The next leader leaves the old term on that store.
+#[test]
+fn a_standby_takes_no_removed_disks_word_for_who_leads() {
+    follow_a_deposed_leader(2, true);
+}
+
+/// The standby reaches all of the `disks` but the last that stays.
+fn follow_a_deposed_leader(disks: usize, last_leaves: bool) {
     for search_leader_matches in [0, 1024] {
         let mut shape = Shape { servers: 3, disks, ..always() };
         shape.settings.search_leader_matches = search_leader_matches;
@@ -166,10 +172,23 @@ fn follow_a_deposed_leader(disks: usize) {
             let (follower, _) =
                 servers.into_iter().zip(before).find(|(it, before)| answers(*it) > *before).unwrap();
 
+            if last_leaves {
+                let searching = async {
+                    loop {
+                        found().await;
+                        cluster.world.sleep(SECOND / 10).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = crate::removals::take_out(cluster, disks - 1) => {}
+                    () = searching => {}
+                }
+            }
             // The old leader, its follower and the reader can't see that the third server has taken over.
             writer.tag(file, "a", "y").await.unwrap();
             sever(cluster, old, [writer.process.machine]);
-            sever(cluster, follower, cluster.stores().last());
+            sever(cluster, follower, [Machine::Store(disks - 1 - usize::from(last_leaves))]);
             [old, reader.process.machine].into_iter().for_each(|it| sever(cluster, it, cluster.stores()));
             writer.sync().await.unwrap();
             let asked = cluster.process(follower).count(Mark::SnapshotAsked);

@@ -3,10 +3,12 @@
 use rand::RngExt;
 use shoal_env::Mark;
 use shoal_format::note::NOTE_BYTES;
-use shoal_format::removal::{Leaving, TOMBSTONE_OFFSETS, removed_name};
+use shoal_format::removal::{Leaving, RemovalStatus, TOMBSTONE_OFFSETS, removed_name};
 use shoal_format::wire::Order;
+use shoal_sim::model::Op;
 
 use super::*;
+use crate::filling::seeds_from;
 
 fn order(disk: usize, bytes_per_s: u64) -> Order {
     Order::RemoveDisk(Leaving { disk, bytes_per_s, is_kept: false })
@@ -22,9 +24,14 @@ fn scrap(cluster: &Cluster, disk: usize) {
     cluster.swap_medium(disk, Memory::new(64 * MIB));
 }
 
-async fn remove(cluster: &Cluster, disk: usize) {
+/// Its store runs on.
+pub async fn take_out(cluster: &Cluster, disk: usize) {
     cluster.order(order(disk, 8 * MIB)).await.unwrap();
     until_removed(cluster, disk).await;
+}
+
+async fn remove(cluster: &Cluster, disk: usize) {
+    take_out(cluster, disk).await;
     scrap(cluster, disk);
 }
 
@@ -131,8 +138,7 @@ fn processes_that_slept_through_a_removal_carry_on() {
         for absent in [standby, sleeper.process.machine] {
             sever(cluster, absent, cluster.stores().chain([leader]));
         }
-        cluster.order(order(1, 8 * MIB)).await.unwrap();
-        until_removed(cluster, 1).await;
+        take_out(cluster, 1).await;
         // Or else it stays, with no signpost to the next.
         if cluster.world.random().random() {
             scrap(cluster, 1);
@@ -151,8 +157,7 @@ fn processes_that_slept_through_a_removal_carry_on() {
 fn a_removed_store_that_keeps_running_deposes_nobody_and_either_tombstone_will_do() {
     play(0..2, Shape { disks: 3, ..small() }, async |cluster, [node]| {
         sample(&node, "a").await;
-        cluster.order(order(1, 8 * MIB)).await.unwrap();
-        until_removed(cluster, 1).await;
+        take_out(cluster, 1).await;
         cluster.world.sleep(30 * SECOND).await;
         assert_eq!(cluster.world.count(Mark::TookLead), 1);
         scrap(cluster, 1);
@@ -166,6 +171,127 @@ fn a_removed_store_that_keeps_running_deposes_nobody_and_either_tombstone_will_d
     });
 }
 
+#[test]
+fn a_standby_that_takes_over_writes_both_tombstones_again_from_memory() {
+    play(0..2, Shape { disks: 3, ..small() }, async |cluster, [node]| {
+        sample(&node, "a").await;
+        remove(cluster, 1).await;
+        cluster.world.sleep(5 * SECOND).await;
+        let leader = cluster.leader().await;
+        TOMBSTONE_OFFSETS.iter().for_each(|offset| cluster.medium(0).discard(*offset, NOTE_BYTES).unwrap());
+        restart(cluster, leader.machine);
+        cluster.leader().await;
+        remove(cluster, 2).await;
+        lose_all_power(cluster);
+    });
+}
+
+#[test]
+fn a_new_disk_takes_the_address_of_one_that_was_removed() {
+    play(0..3, Shape { disks: 2, ..small() }, async |cluster, [writer, sleeper]| {
+        sample(&writer, "a").await;
+        sleeper.read_everything().await.unwrap();
+        sever(cluster, sleeper.process.machine, cluster.stores().chain(cluster.servers()));
+        remove(cluster, 1).await;
+        cluster.start(Machine::Store(1));
+        cluster.add_disk(Machine::Store(1)).await.unwrap();
+        sample(&writer, "b").await;
+        cluster.world.heal();
+        cluster.promptly("reading", sleeper.read_everything()).await.unwrap();
+        cluster.promptly("writing", sample(&sleeper, "c")).await;
+        lose_all_power(cluster);
+    });
+}
+
+/// The copy lacks only the last sync, and there are no witnesses.
+#[test]
+fn an_old_first_disk_is_refused_without_the_disk_that_had_the_spares() {
+    play(0..3, Shape { disks: 3, ..small() }, async |cluster, [node]| {
+        let ino = sample(&node, "a").await[0];
+        remove(cluster, 1).await;
+        drained(cluster).await;
+        node.tag(ino, "a", "y").await.unwrap();
+        node.sync().await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        let old = Memory::clone(&cluster.medium(0));
+        node.tag(ino, "a", "z").await.unwrap();
+        node.sync().await.unwrap();
+        assert!(cluster.restart_all_with(0, old).await);
+    });
+}
+
+#[test]
+fn open_files_without_names_move_and_pages_keep_their_parity() {
+    play(0..3, Shape { disks: 2, ..small() }, async |cluster, [writer, holder]| {
+        let files = sample(&writer, "a").await;
+        for (number, ino) in files.iter().enumerate() {
+            holder.call(Op::Open(*ino)).await.unwrap();
+            writer.call(Op::Unlink((Ino::ROOT, format!("a{number}")))).await.unwrap();
+        }
+        writer.sync().await.unwrap();
+        remove(cluster, 1).await;
+        assert!(cluster.world.count(Mark::BytesMoved) > 0);
+        for ino in files {
+            holder.call(Op::Read { ino, offset: 0, len: MIB }).await.unwrap();
+        }
+    });
+    // With no data to move, no merge rewrites the pages.
+    play(0..1, small(), async |cluster, [node]| {
+        for number in 0..50 {
+            node.create(Ino::ROOT, &hashed(number), FileType::Directory).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        cluster.add_disk(cluster.new_store(64 * MIB)).await.unwrap();
+        cluster.order(Order::RemoveDisk(Leaving { disk: 0, bytes_per_s: MIB, is_kept: true })).await.unwrap();
+        cluster.until("empty", |status| status.removal.as_ref().unwrap().bytes_left == Some(0)).await;
+        let root = state(cluster).await.catalog.main.shards[0].root.unwrap();
+        assert!(cluster.world.count(Mark::PagesMoved) > 0 && root.has_parity && root.addr.disk() == 1);
+    });
+}
+
+#[test]
+fn a_sector_that_is_damaged_keeps_its_disk_until_it_reads_right() {
+    play(0..2, Shape { disks: 2, ..small() }, async |cluster, [node]| {
+        sample(&node, "a").await;
+        let is_data = |at: &u64| sector(&cluster.medium(1), *at).chunks(8).all(|it| it.starts_with(b"a   "));
+        let offset = (0..64 * MIB).step_by(SECTOR as usize).find(is_data).unwrap();
+        let flip = || {
+            let mut bytes = sector(&cluster.medium(1), offset);
+            bytes[9] ^= 1;
+            cluster.medium(1).write(offset, &bytes).unwrap();
+        };
+        flip();
+        cluster.order(order(1, 8 * MIB)).await.unwrap();
+        cluster.world.sleep(30 * SECOND).await;
+        let removal = cluster.status().await.unwrap().removal.unwrap();
+        assert_eq!(removal.bytes_left, Some(SECTOR));
+        assert!(removal.waits_for.unwrap().contains("damaged files"));
+        flip();
+        remove(cluster, 1).await;
+    });
+}
+
+/// Its free space must not be taken off the budget twice.
+#[test]
+fn a_writer_has_room_at_the_moment_that_a_large_disk_goes() {
+    let settings = Settings { space_grant_bytes: SECTOR, ..small().settings };
+    play(0..3, Shape { settings, ..small() }, async |cluster, nodes: [_; 4]| {
+        cluster.add_disk(cluster.new_store(256 * MIB)).await.unwrap();
+        cluster.order(order(1, 8 * MIB)).await.unwrap();
+        let writing = nodes.iter().enumerate().map(async |(number, node)| {
+            let ino = tagged_file(node, &number.to_string()).await;
+            for round in (0..).take_while(|_| cluster.world.count(Mark::DiskRemoved) == 0) {
+                node.write(ino, 0, Blob(vec![round as u8; 32 << 10].into())).await.unwrap();
+                node.sync().await.unwrap();
+                cluster.world.sleep(SECOND / 10_000 * cluster.world.random().random_range(0..100)).await;
+            }
+        });
+        futures::future::join_all(writing).await;
+        assert_eq!(cluster.world.count(Mark::VolumeFull), 0);
+    });
+}
+
 /// As the faults stop, which may be in the middle of the removal, the store of a removed disk comes back empty.
 fn run_with_a_removal(seed: u64) -> Outcome {
     shoal_sim::run_with(seed, async |cluster, faults_end| {
@@ -173,16 +299,28 @@ fn run_with_a_removal(seed: u64) -> Outcome {
         cluster.world.sleep(faults_end.saturating_sub(cluster.world.elapsed()) / 3).await;
         if cluster.order(order(1, 64 * MIB)).await.is_ok() {
             cluster.world.sleep(faults_end.saturating_sub(cluster.world.elapsed()) + SECOND).await;
+            // As the command does, since the workload's nodes are about to go.
+            let mover = cluster.join(100).await.unwrap();
+            // The workload may have filled the other disks meanwhile.
+            let lacks_room =
+                |it: &RemovalStatus| it.waits_for.as_ref().is_some_and(|what| what.contains("room"));
+            let status = cluster.until("over", |status| status.removal.as_ref().is_none_or(lacks_room)).await;
+            if status.removal.is_some() {
+                assert!(cluster.judge.model.lock().may_be_full);
+                cluster.add_disk(cluster.new_store(4 * cluster.shape.disk_bytes)).await.unwrap();
+            }
             until_removed(cluster, 1).await;
+            mover.process.strike(Blow::Kill);
             scrap(cluster, 1);
             cluster.start(Machine::Store(1));
         }
     })
 }
 
+/// `REMOVAL_SEEDS=100..500` runs others.
 #[test]
 fn a_disk_leaves_under_random_faults() {
-    let count = std::env::var("N").map_or(12, |n| n.parse().unwrap());
-    let batch = pass(0..count, run_with_a_removal);
-    assert!(batch.marks.get(Mark::DiskRemoved) > count / 2);
+    let seeds = seeds_from("REMOVAL_SEEDS", "0..12");
+    let batch = pass(seeds.clone(), run_with_a_removal);
+    assert!(batch.marks.get(Mark::DiskRemoved) > (seeds.end - seeds.start) / 2);
 }
