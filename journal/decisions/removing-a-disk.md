@@ -1,6 +1,6 @@
-# Removing a disk (parked)
+# Removing a disk
 
-A disk could never leave its volume. `shoal disks` has landed. `shoal remove-disk` is written, in `8d4fa516`, and is parked for the reasons at the end.
+A disk could never leave its volume, and an archive outlives its disks.
 
 ## The design
 
@@ -21,23 +21,40 @@ These were rejected by reasoning, and not built:
 | Wait until every process has heard of the removal | A paused one would hold it up |
 | Move the index by a purge | It rewrites the whole index, and keeps to no set rate |
 
-## What was seen
+## What an independent review found
 
-Its six scenarios and two tests of real processes passed, at the first try. One of those kills the leader, a mount and the leaving store under load, deletes the store, and checks and restarts the volume.
-The scenario with random faults has 12 seeds. With 400, 29 failed:
+Its first tests passed at once, but 29 of 400 seeds with random faults did not. None of these faults lost data.
 
-| Seeds | Failure |
+| Found by | Fault | Now |
+|---|---|---|
+| Reading, then a scenario | **A stale search.** A standby that can't reach the first disk asks the second who leads. A removed disk whose store runs on keeps the old term for ever | The standby believes no disk that its copy of the state lists as emptied |
+| 3 seeds in 400 | `ENOSPC` on a volume with room. The budget follows queued records, and the allocator published ones. In between, the disk's free space was taken off twice | It is taken off only while the queued state has the disk. Two attempts at a scenario missed the moment, so only many seeds show it |
+| A new scenario | With disk 1 gone, an old first disk was refused, but as a damaged journal, and only after a server had taken the lead on it | The next disk's receipt has the first's progress |
+| A seed with snapshots | The status called a disk "empty, and unused" while a snapshot kept it in the volume. Up to 64 KiB of held space stays resting, and is counted as free | It names the snapshot |
+| Reading | The leader could read a tombstone that it had not yet flushed, and report the disk as gone | It reads none while it writes them. No test forces this |
+| Reading | With both copies of the tombstones damaged, a new leader wrote an empty list | It writes those that it remembers |
+| Reading | The feature was turned on before `shoal upgrade` | Refused |
+
+27 of the 29 seeds only lacked a node, which the command starts and the scenario didn't. Two in 400 wait for room, rightly: their workload fills the other disk during the move.
+The scenario now adds a disk then, and only for such workloads. Keeping room for the move would make writers fail sooner, and wasn't built.
+
+Now 400 seeds pass, and 64 of each of the ranges for middle levels, helping servers, spread locks, rings, absences and queries. Of 64 with snapshots, three wait for one that the scenario never deletes.
+
+`sim/filling` once failed with this change, by holding 74.5% of an emptied volume where it wants 75%. That test removes no disk, but new timers change every seed's schedule.
+It hasn't recurred, in 49 seeds with the change, so its cause is not known.
+
+## Planted bugs
+
+| Bug | Noticed by |
 |---|---|
-| 27 | The removal waited for a mount. The scenario starts no node once the workload's have gone, which the command does |
-| 1 | It waited for room on the other disks. Not examined |
-| 1, seed 228 | A create gave `ENOSPC` where the model allows none. Not examined |
+| The mover doesn't check that a sector is still the one that it read | Random faults |
+| A removed store's signpost is believed | Processes that slept through a removal |
+| Moved pages lose their parity | A new scenario |
+| No receipt on the next disk | A new scenario: the old first disk is served |
 
-None showed lost data, or a problem in the checker.
+## What it costs
 
-## Before it can land
+While no disk is leaving, a sync or a search makes no further request. Each call to a disk other than the first takes two more locks and up to two allocations, and the leader's news is three bytes longer.
+A process reads two more sectors as it opens the volume or follows a signpost, and twice a second while a disk is silent. This is from reading the code, and was not timed.
 
-- Explain those two seeds, and give the scenario a node that stays.
-- `sim/filling::a_volume_can_be_emptied_whatever_its_files_and_under_holds_and_damage` fails with it: the emptied volume holds 39,845,888 bytes of 53,477,376. The cause is unknown, and it wasn't run without the change.
-  The other 367 tests of `sim/` and `hostile/` passed.
-- Protocol 16 has since been recorded, so its new fields need `Since`. `Handle` must pass on any method that `Disk` has gained.
-- Not done: a planted bug, the trials of added disks and copies, Ceph, its promises, and a measurement of what it costs while no disk is leaving.
+Once disk 1 is removed, the journal has no spares, and each batch takes a second flush for its receipts. Spares on another disk would need room at a fixed place there.
