@@ -28,6 +28,7 @@ mod paths;
 mod query;
 mod quota;
 mod reach;
+mod remove_disk;
 mod repair;
 mod run;
 mod scrub;
@@ -139,6 +140,8 @@ enum Command {
     Disks(disks::Disks),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
+    /// Move everything off a disk, and take it out of the running volume
+    RemoveDisk(remove_disk::RemoveDisk),
     /// Turn on what this release adds, once every process runs it
     Upgrade(upgrade::Upgrade),
     /// Fence a node that is stuck or lost, and hand on its locks
@@ -207,6 +210,7 @@ impl Command {
             Command::Keys(keys) => keys.run(),
             Command::Claim(claim) => claim.run(),
             Command::Disks(disks) => disks.run(),
+            Command::RemoveDisk(remove) => remove.run(),
             Command::AddDisk(add) => add.run(),
             Command::Upgrade(upgrade) => upgrade.run(),
             Command::Evict(evict) => evict.run(),

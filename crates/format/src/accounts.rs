@@ -208,6 +208,7 @@ impl Accounts {
             | Record::Keys(_)
             | Record::Upgraded(_)
             | Record::Totals(_)
+            | Record::Removal(_)
             | Record::Scrubbed(_)
             | Record::DiskListed(_) => {}
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},

@@ -42,10 +42,25 @@ pub const PARITY: &str = "parity";
 pub const REPAIR: &str = "repair";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
+/// A disk has been told to [leave](crate::removal).
+pub const REMOVALS: &str = "removals";
 
 /// All that this program knows.
-const KNOWN: &[&str] =
-    &[COLD, FLAGS, FORFEITS, KEYS, PARITY, RELEASE, REPAIR, RESERVE, SCRUB, SHORT_ITEMS, SNAPSHOTS, TOTALS];
+const KNOWN: &[&str] = &[
+    COLD,
+    FLAGS,
+    FORFEITS,
+    KEYS,
+    PARITY,
+    RELEASE,
+    REMOVALS,
+    REPAIR,
+    RESERVE,
+    SCRUB,
+    SHORT_ITEMS,
+    SNAPSHOTS,
+    TOTALS,
+];
 
 /// Those that are on, by name, each with its own part of the volume's state. The totals change with every commit, so they are kept decoded.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

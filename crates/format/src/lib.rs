@@ -38,6 +38,7 @@ pub mod postings;
 pub mod quota;
 pub mod record;
 pub mod release;
+pub mod removal;
 pub mod repair;
 pub mod reservation;
 pub mod scrub;

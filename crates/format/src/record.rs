@@ -136,6 +136,7 @@ pub enum Record {
         at: SocketAddr,
     },
     /// The segment with this root, which a compaction is reading, gives up leaves that have been passed.
+    /// Or any segment is replaced by a copy, since its disk is leaving.
     SegmentCut {
         root: Ptr,
         segment: Segment,
@@ -162,6 +163,7 @@ pub enum Record {
     },
     Corrected(Correction),
     Keys(crate::machine_keys::KeyChange),
+    Removal(crate::removal::Step),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

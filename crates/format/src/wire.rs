@@ -128,6 +128,10 @@ pub enum Order {
     Keys(crate::machine_keys::KeyOrder),
     /// Turn on [`FLAGS`](crate::features::FLAGS).
     AllowFlags,
+    /// Begin to empty a disk, or go on at another rate.
+    RemoveDisk(crate::removal::Leaving),
+    /// Cancel that.
+    KeepDisk(usize),
 }
 
 /// Why an order isn't carried out.
@@ -534,6 +538,8 @@ pub enum Call {
     Cache(Vec<(Ptr, Bytes)>),
     /// [`Reply::Totals`].
     Totals(crate::totals::Request),
+    /// [`Reply::Keys`] of spans with data on the disk that is leaving.
+    SpansToMove,
 }
 
 impl Call {
@@ -760,6 +766,7 @@ pub struct News {
     pub is_read_only: bool,
     /// The leader wants [`Call::LongItems`].
     pub has_long_items: bool,
+    pub removal: crate::removal::RemovalNews,
     pub newest_snapshot: Option<SnapshotId>,
     pub quotas: crate::quota::Bulletin,
 }

@@ -22,6 +22,8 @@ pub async fn obey(parts: &std::sync::Arc<Parts>, order: Order) -> Result<(), Obj
         }
         Order::Keys(order) => parts.keys.obey(order).await,
         Order::Upgrade(wanted) => parts.reporter.peers.upgrade(&parts.journal, wanted).await,
+        Order::RemoveDisk(leaving) => parts.reporter.remover.begin(leaving).await,
+        Order::KeepDisk(disk) => parts.reporter.remover.cancel(disk).await,
         Order::Scrub => parts.reporter.scrubber.begin().await,
         Order::Repair { by, stage } => {
             let ours = parts.clone();

@@ -54,16 +54,28 @@ struct Appetite {
     extents: usize,
     /// Nothing is wanted of the disks before this.
     first_disk: usize,
+    /// Nor of this one, which is leaving.
+    shunned: Option<usize>,
 }
 
 impl Appetite {
-    fn likes(&self, extent: Extent) -> bool {
-        extent.start.disk() >= self.first_disk
+    fn likes_disk(&self, disk: usize) -> bool {
+        disk >= self.first_disk && Some(disk) != self.shunned
     }
 
-    /// Of the large extents, for each disk.
+    fn likes(&self, extent: Extent) -> bool {
+        self.likes_disk(extent.start.disk())
+    }
+
+    /// How many disks it is shared among.
+    fn disks(&self, volume: &Volume) -> usize {
+        let gives_space = |disk: &usize| self.likes_disk(*disk) && !volume.is_removed(*disk);
+        (0..volume.disks().count()).filter(gives_space).count().max(1)
+    }
+
+    /// Of the large extents, for each of those.
     fn share(&self, disks: usize) -> u64 {
-        self.large.div_ceil((disks - self.first_disk) as u64)
+        self.large.div_ceil(disks as u64)
     }
 }
 
@@ -86,12 +98,14 @@ pub async fn settle(settler: Settler) -> Result<()> {
     let Settler { env, settings, allocator, .. } = &settler;
     let limit = most_at_once(allocator);
     let (mut hurry, mut waiting, mut patrol) = (false, Waiting::default(), Patrol::default());
+    let mut moved_to = Vec::new();
     loop {
+        let stranded = allocator.state.lock().stranded;
         let (is_short, is_crowded) = {
             let accounts = &settler.published.read().state.accounts;
             // Searches may restart sooner than writers be slowed.
             let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
-            (accounts.free_tree_bytes < allocator.target, is_crowded)
+            (accounts.free_tree_bytes < allocator.target + stranded, is_crowded)
         };
         let (mut ripe, mut last_freed) = (ExtentSet::default(), None);
         {
@@ -147,6 +161,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 },
                 bytes: (2 * allocator.target).saturating_sub(pool.bytes()),
                 extents: (most_extents * 3 / 4).saturating_sub(pool.extents()).min(limit),
+                shunned: pool.shunned(),
             }
         };
 
@@ -195,6 +210,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
         };
         allocator.state.lock().settlements += 1;
         allocator.settled.raise();
+        super::leaving::step(&settler, &mut moved_to).await?;
 
         if !more_is_ripe {
             let had_plenty = allocator.state.lock().pool.large_bytes() >= allocator.target / 2;
@@ -252,11 +268,12 @@ async fn settle_once(
     rested.remove_all(&refused);
     let mut new = old.clone();
     new.insert_all(&incoming);
-    let drawn = draw(&new, &rested, appetite, volume.disks().count());
+    let drawn = draw(&new, &rested, appetite, appetite.disks(volume));
     new.remove_all(&drawn);
     let drawn_large: u64 = drawn.iter().filter(|it| free::is_large(*it)).map(|it| it.len).sum();
-    let is_out_of_large =
-        appetite.first_disk == 0 && drawn_large < appetite.large && !new.iter().any(free::is_large);
+    let is_out_of_large = appetite.first_disk == 0
+        && drawn_large < appetite.large
+        && !new.iter().any(|it| free::is_large(it) && appetite.likes(it));
     if incoming.is_empty() && drawn.is_empty() {
         settler.allocator.state.lock().pool.is_out_of_large = is_out_of_large;
         return Ok(());
@@ -343,7 +360,7 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: &mut Appetite) -> Re
     let mut into = ExtentSet::default();
     loop {
         // Counting little of each extent makes us reach the other disks' too.
-        let share = appetite.share(volume.disks().count());
+        let share = appetite.share(appetite.disks(volume));
         let (mut cursor, mut loaded) = (Cursor::seek(volume, root, &[free::LARGE], Caching::Keep).await?, 0);
         while loaded < appetite.large
             && let Some(found) = extent_at(&cursor, free::LARGE)?
@@ -362,6 +379,10 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: &mut Appetite) -> Re
     let mut cursor = Cursor::seek(volume, root, &start, Caching::Keep).await?;
     for _ in 0..if appetite.bytes > 0 { appetite.extents } else { 0 } {
         let Some(found) = extent_at(&cursor, free::BY_ADDRESS)? else { break };
+        if let Some(disk) = appetite.shunned.filter(|disk| *disk == found.start.disk()) {
+            cursor.skip_to(&free::key_by_end(Extent::whole_disk(disk).end() + 1)).await?;
+            continue;
+        }
         into.insert(found);
         cursor.next().await?;
     }

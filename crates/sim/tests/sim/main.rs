@@ -39,6 +39,7 @@ mod paths;
 mod programs;
 mod pruning;
 mod quotas;
+mod removals;
 mod repairs;
 mod returning_blocks;
 mod rings;
