@@ -35,3 +35,17 @@ These verdicts are by reading. No test's file was deleted.
 | `suspects::…goes_during_its_test…` | Replaced along with the guess that it tested. Its successor demands the late bytes, or else an error |
 | `stores::…anywhere_in_a_checkpoint` | The same seeds, points of crash and demands. Up to three more commits make sure that the leader has a checkpoint to crash in |
 | `watch`, and the profile `misdeeds` | As strict. One has a further column to pass, and the other needs a development build |
+| `removals::a_disk_leaves_under_random_faults` | As strict: the same seeds, and the removal must end. It adds a disk only where the model says that the volume may be full |
+| The simulation's audit | It leaves out any disk with no label, and no longer only an added one. So a wiped founder must now be noticed as a missing disk |
+
+## Newer work, tried before it was merged
+
+Five programs made random calls on their own files through three mounts, each against a copy in memory, while leaders were killed.
+
+| Design | Outcome |
+|---|---|
+| Cold data, with a mock of S3 | 10,800 calls beside `release`, `stage`, `prune` and snapshots gave no wrong byte. With a slow bucket, 4 of 770 releases failed with "the object is missing". By reading, the file had changed, and `prune` had rightly taken the object before it was read back |
+| `prune` in a copy | By reading, a copied `shoal up` directory at its original's path would have deleted that one's objects. da0b5b78 answers that; it wasn't tried here |
+| `remove-disk` | 22,900 calls while two of three disks left, each after a cancelled try. No wrong byte, and a clean check |
+
+With brief watches, 11,600 link counts and times of a busy directory were all possible ones, through failovers and pauses. Hedged commits were only read.
