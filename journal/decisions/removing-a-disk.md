@@ -58,3 +58,9 @@ While no disk is leaving, a sync or a search makes no further request. Each call
 A process reads two more sectors as it opens the volume or follows a signpost, and twice a second while a disk is silent. This is from reading the code, and was not timed.
 
 Once disk 1 is removed, the journal has no spares, and each batch takes a second flush for its receipts. Spares on another disk would need room at a fixed place there.
+
+## Not explained
+
+- Confined to one core, `remove-disk-of-format-7` hung once in two runs, before it had ordered any removal. The mount's prompt thread, at real-time priority 2, spun for four minutes while its bulk thread, at 1, was runnable.
+  Stopping the process for a moment ended that. It looks like a priority inversion. Where it spun isn't known, nor whether it happens without this change.
+- Two tests of `hostile/nonsense` failed once, on a machine with ten runnable threads a core. Their output was lost.
