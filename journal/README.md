@@ -193,6 +193,13 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [Searches for old files](decisions/searches-for-old-files.md)
 - [Seeing a read-only mount without a shared lock](decisions/seeing-a-read-only-mount.md)
 - [Syncs and failovers on many stores](decisions/syncs-and-failovers-on-many-stores.md)
+- [Brief watches, and a path's recalls together](decisions/brief-watches.md)
+- [An independent check of keys, declared copies, old directories and rescued reads](decisions/checks-of-keys-copies-and-rescues.md)
+- [A released file's data lies beneath its spans](decisions/cold-data-beneath-the-spans.md)
+- [Falling back on the mount](decisions/falling-back-on-the-mount.md)
+- [Hedged commits](decisions/hedged-commits.md)
+- [Removing a disk](decisions/removing-a-disk.md)
+- [Writers of one file take long turns](decisions/writers-of-one-file.md)
 
 ## Measurements
 

@@ -113,6 +113,11 @@ They aim at the slowest of 36 stores, and at a volume that is three times our di
 
 So searches kept their limit in 16 half minutes of 20, and syncs in 11. This is one run, on other machines than the first day's.
 
+## 6. Hedged commits
+
+**The questions, written before any machine was started:** do [hedged commits](../decisions/hedged-commits.md) bring sync p99 under 250 ms at the peak, and what does losing the leader's machine cost now?
+The simulation has no recalls and no true flushes, and 32 cores can't make 400,000 files a second under `shoal run`. The cluster is the day's, but the volume begins empty, which spares the fill.
+
 ## What to try next
 
 - [Syncs, and standbys that take 1.5 s to follow](../decisions/syncs-and-failovers-on-many-stores.md).
