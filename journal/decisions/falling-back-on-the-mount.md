@@ -37,12 +37,19 @@ Across all threads, switching is 20%. With `--change-percent 0` a file took 158 
 
 ## What each gains
 
-Changes 1 to 3 together, with 100 nodes for 15 s on five cores of a busy machine, run alternately. Only the counts mean much:
+`bench ingest --via preload`, 240 nodes, 15 s, run alternately on 32 cores without link-time optimisation. All had the program of `471fdea7`, and differ in the preloaded library. No answer was wrong, and each check was clean.
+**The host was busy.** In the three turns the cores waited for it 571, 69 and 5 s, so the first is spoiled and only the last is quiet.
 
-| For 1,000 files | Before | After |
-|---|---|---|
-| Tallies | 5.8; 6.0 | 2.0; 2.5 |
-| Lock requests | 94; 103 | 81; 87 |
+| | Before, `2e1a22d6` | 1 and 2, `ee3e373c` | And 3 but for blanks, `7313d692` | All, `471fdea7` |
+|---|---|---|---|---|
+| Files a second | 95,310; 145,906; 167,261 | 23,607; 163,595; 152,987 | 158,097; 236,695; 233,175 | 142,722; 185,626; 259,250 |
+| Tallies in the run | 41,388; 72,049; 82,299 | 10,106; 79,806; 73,791 | 1,600; 1,598; 1,547 | 1,266; 1,232; 1,298 |
+| Lock requests for 1,000 files | 72; 63; 60 | 119; 61; 59 | 40; 33; 33 | 40; 36; 31 |
+| Sync p99, ms | 478; 147; 107 | 5,657; 119; 116 | 11,805; 227; 143 | 1,887; 801; 233 |
+| Search p99, ms | 418; 173; 164 | 2,707; 195; 166 | 4,944; 205; 213 | 1,424; 814; 198 |
+
+Together they gain 1.27 times by the medians, and 1.55 in the quiet turn, where a file fell from 189 µs to 123. **Only the third shows a gain by itself.** The others are lost in the noise, and the fourth was behind in two turns of three.
+**Syncs and searches had a longer p99 in every turn,** at the higher rate. We put the stalls of seconds down to the host, but didn't trace them. No run was paced, or lasted five minutes.
 
 ## What is left
 
