@@ -251,7 +251,7 @@ PROFILES = {
     "keys": Profile("each process has its own key, and those of nodes and servers are revoked", ("key-revoked",), is_narrow=True, nodes=5, servers=4, stores=2,
                     drawn=dict(leader_searches_per_s=["0", "500"], leader_locks_per_s=["0", "1G"]), faults=FAULTS | dict(revoke=60)),
     "stores": Profile("sixteen stores stall, stutter and lose power under small commits, and space is reused at once", ("sync-saves", "check-clean"), is_narrow=True, nodes=4, stores=16,
-                      size="2GiB", settings=SMALL, scale=0.01, seats=LIGHT, aims=dict(store=6, node=1, leader=1), gap=0.7,
+                      size="2GiB", settings=(*SMALL, "hedge_delay=10ms"), scale=0.01, seats=LIGHT, aims=dict(store=6, node=1, leader=1), gap=0.7,
                       faults=dict(stall_disk=5, stutter=5, pause=2, cut=2, kill=2, kill_at_sync=3)),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),

@@ -81,8 +81,11 @@ settings! {
     commit_interval: Duration = ms(1000),
     /// With eight disks or more, a small commit with no file data is written again on another disk if its flush takes this
     /// long, and three times as long as usual. 0: never.
+    ///
+    /// In the simulation, 10 ms halves sync p99 beside a few slow stores. It is off because the main job's syncs on separate
+    /// machines were slower with it. Try it where commits only change tags. See journal/decisions/hedged-commits.md.
     #[serde(with = "humantime_serde")]
-    hedge_delay: Duration = ms(10),
+    hedge_delay: Duration = ms(0),
     /// A node commits when its changed items reach this. Writers wait at twice as much.
     commit_item_bytes: u64 = 4 * MIB,
     /// Likewise for file data.

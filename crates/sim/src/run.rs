@@ -37,6 +37,7 @@ pub fn run_witnessed(seed: u64) -> Outcome {
 pub fn run_on_many_disks(seed: u64) -> Outcome {
     let mut plan = Plan::draw(seed);
     plan.shape.disks = if seed.is_multiple_of(4) { 16 } else { 8 };
+    plan.shape.settings.hedge_delay = Duration::from_millis(10);
     run_plan(seed, plan, async |cluster, _| {
         let late = cluster.stores().skip(2).step_by(2);
         late.for_each(|store| cluster.world.delay(store, Duration::ZERO..=Duration::from_millis(30)));

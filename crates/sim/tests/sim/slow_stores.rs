@@ -7,6 +7,10 @@ use super::*;
 
 const MILLI: Duration = Duration::from_millis(1);
 
+fn hedging() -> Shape {
+    Shape { disks: 8, settings: Settings { hedge_delay: 10 * MILLI, ..small().settings }, ..small() }
+}
+
 /// The bytes that each store has been sent.
 async fn written(cluster: &Cluster) -> Vec<u64> {
     let volume = Volume::open(&cluster.devices(&cluster.outside.env()), Access::Observer, 0).await.unwrap();
@@ -24,7 +28,7 @@ async fn write_mebibytes(node: &Client, name: &str, count: u64) {
 
 #[test]
 fn a_sync_goes_round_a_silent_store_and_its_late_write_harms_nobody() {
-    play(0..3, Shape { disks: 8, ..small() }, async |cluster, [node, other]| {
+    play(0..3, hedging(), async |cluster, [node, other]| {
         let (world, mut made) = (&cluster.world, 0);
         let mut commit = async || {
             made += 1;
@@ -58,7 +62,7 @@ fn a_sync_goes_round_a_silent_store_and_its_late_write_harms_nobody() {
 
 #[test]
 fn few_commits_are_hedged_where_all_stores_are_slow() {
-    play(0..2, Shape { disks: 8, ..small() }, async |cluster, [node]| {
+    play(0..2, hedging(), async |cluster, [node]| {
         tagged_file(&node, "first").await;
         node.sync().await.unwrap();
         cluster.world.sleep(SECOND).await;
