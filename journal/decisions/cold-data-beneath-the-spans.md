@@ -53,5 +53,6 @@ One suspicion was wrong. `prune` ignores temporary snapshots, but those serve on
 - A hole punched in the middle of an offline range is stored as zeros.
 - Holes are uploaded as zeros, so a very sparse file is refused. Staging makes them holes again.
 - Packs aren't compacted, and a file that was staged is uploaded anew.
-- `prune` reads the metadata of every snapshot, and can't know of backups of the disks.
+- `prune` reads the metadata of every snapshot, and can't know of backups of the disks. A third check also made it delete the original's object, from an old copy that was poured into the original's own directory.
+  No mark of origin tells that from the original. So `prune` now refuses a bucket without versioning, and no deletion of ours is final. The alternative was to have no `prune`, and pay for dead objects for ever.
 - `object_store` brings an HTTP stack into the build.

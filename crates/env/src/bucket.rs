@@ -15,4 +15,7 @@ pub trait Bucket: Send + Sync {
     /// The whole name and the size of each object in a directory.
     fn list(&self, directory: String) -> BoxStream<'_, Result<(String, u64), String>>;
     async fn delete(&self, name: String) -> Result<(), String>;
+
+    /// Whether its owner can undo a deletion.
+    async fn keeps_versions(&self) -> Result<bool, String>;
 }

@@ -33,6 +33,8 @@ use tokio::runtime::{Builder, Runtime};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For one try. Several objects share the link, which may be slow.
 const REQUEST_TIME: Duration = Duration::from_secs(50);
+/// An empty object that lasts for a moment.
+const PROBE: &str = "shoal-versioning-probe";
 
 /// Apart from a node's own threads, whose lease must not wait for TLS. A node that never uses a bucket starts none.
 /// They belong to one node, since the child of a fork may start another.
@@ -185,6 +187,16 @@ impl Bucket for S3 {
         });
         let objects = pages.try_flatten_stream().map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
         objects.map_ok(|object| (object.location.into(), object.size)).boxed()
+    }
+
+    async fn keeps_versions(&self) -> Result<bool, String> {
+        // No call of the library asks that, but the answer to a write tells.
+        self.request(|s3| async move {
+            let probe = PROBE.into();
+            let version = s3.put(&probe, Bytes::new().into()).await?.version;
+            s3.delete(&probe).await.map(|()| version.is_some_and(|version| version != "null"))
+        })
+        .await
     }
 
     async fn delete(&self, name: String) -> Result<(), String> {

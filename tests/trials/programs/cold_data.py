@@ -78,6 +78,8 @@ def by_query(a, b):
     assert ask("release", a, "--query", "age=old")["files"] == 0
     assert (b / "large").read_bytes() == files["large"] and "large" not in offline(b)
     assert ask("stage", b)["files"] == 40 and offline(a) == []
+    assert "versioning" in refusal("prune", a) and len(s3.names()) == 3
+    s3.request("PUT", "?versioning", b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
     assert ask("prune", a)["objects"] == 3 and not s3.names()
     assert all((a / name).read_bytes() == contents for name, contents in files.items())
 

@@ -3,6 +3,9 @@
 //! It takes no lock, and trusts no clock. An inode names its pack before any object of that exists, and no inode comes to
 //! name a pack later. So if an object is listed, and a snapshot taken *after that* doesn't name its pack, only earlier
 //! snapshots ever will.
+//!
+//! A backup of the disks may still need the object, or these disks may be an old copy of a volume that does. Nothing here
+//! can tell, so it deletes only from a bucket where that can be undone.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +31,10 @@ impl Node {
     /// Deletes the objects that neither the volume nor any snapshot needs. It reads all their metadata.
     pub async fn prune(&self) -> Result<Pruned> {
         let tier = self.core.tier()?;
+        if !tier.bucket.keeps_versions().await.map_err(Error::Cold)? {
+            let why = "turn on the bucket's versioning first: a copy of the disks may need what is deleted";
+            return Err(Error::Cold(why.into()));
+        }
         let list = || tier.bucket.list(Pack::directory(tier.volume)).map_err(Error::Cold);
         let pack_of = |name: &str| Pack::of_object(tier.volume, name).filter(|it| it.origin == tier.origin);
         let (mut listed, mut unused) = (list(), BTreeSet::new());

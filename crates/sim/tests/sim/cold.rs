@@ -56,6 +56,10 @@ impl shoal_env::Bucket for Bucket {
         all.map(|(name, object)| Ok((name, object.len() as u64))).boxed()
     }
 
+    async fn keeps_versions(&self) -> Result<bool, String> {
+        Ok(true)
+    }
+
     async fn delete(&self, name: String) -> std::result::Result<(), String> {
         self.request(|objects| objects.remove(&name)).await;
         Ok(())
