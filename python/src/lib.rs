@@ -5,11 +5,11 @@
 
 mod backup;
 mod batches;
-mod callback;
 mod changes;
 mod cold;
 mod conveyor;
 mod errors;
+mod exit;
 mod fork;
 mod import;
 mod joined;

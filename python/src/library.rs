@@ -151,8 +151,8 @@ impl Library {
             follow(|| joined.make_directories(split(&path).0), create).await.map(Unforked::new)
         })?;
         let ino = file.get()?.1;
-        while let Some(piece) = crate::callback::next(&pieces)? {
-            let piece: PyBackedBytes = piece.extract()?;
+        for piece in pieces {
+            let piece: PyBackedBytes = piece?.extract()?;
             self.call(path, async move |joined, _| joined.node.append(ino, &piece).await)?;
             path.py().detach(|| ());
             path.py().check_signals()?;

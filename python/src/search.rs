@@ -21,7 +21,6 @@ use shoal_format::{Filter, Ino, Tag};
 use shoal_node::{Caller, Count, EXPLAINING, Explainer, Hit, Node, Once, Pass, Query};
 
 use crate::batches::{Batches, Stream};
-use crate::callback::{self, Held};
 use crate::errors::{QueryError, io_error, value_error};
 use crate::text::{decode, encode, xattrs};
 
@@ -104,7 +103,7 @@ impl Index {
         Ok(Search {
             batches: self.hits(Once::new(query), timeout)?,
             hits: VecDeque::new(),
-            as_path: Some(Held::new(as_path)),
+            as_path: Some(as_path),
         })
     }
 
@@ -229,7 +228,7 @@ pub struct Search {
     batches: Batches<Hit>,
     hits: VecDeque<Hit>,
     /// `None` once the search is over, since it keeps a mount busy.
-    as_path: Option<Held>,
+    as_path: Option<Py<PyAny>>,
 }
 
 #[pymethods]
@@ -246,7 +245,7 @@ impl Search {
             self.as_path = None;
             return Ok(None);
         };
-        let path = callback::call(as_path.bind(py), &PyBytes::new(py, &hit.path))?.unbind();
+        let path = as_path.call1(py, (PyBytes::new(py, &hit.path),))?;
         self.hits.pop_front();
         Ok(Some(path))
     }

@@ -9,7 +9,6 @@ use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyMapping, PyString};
 use shoal_format::Tag;
 use shoal_format::tag::XATTR_PREFIX;
 
-use crate::callback;
 use crate::errors::value_error;
 
 /// Names and values.
@@ -43,7 +42,7 @@ fn value(value: &Bound<PyAny>) -> PyResult<Vec<u8>> {
     } else if value.is_exact_instance_of::<PyInt>() || value.is_exact_instance_of::<PyFloat>() {
         value.str()?
     } else {
-        callback::call(&value.py().import("shoal._values")?.getattr("as_text")?, value)?.cast_into()?
+        value.py().import("shoal._values")?.getattr("as_text")?.call1((value,))?.cast_into()?
     };
     Ok(encode(&text)?.into_owned())
 }

@@ -35,3 +35,12 @@ def test_the_example_plots_what_a_walk_finds():
     for picture in "0.png", "1.png":
         red, _, blue, _ = matplotlib.image.imread(picture).T
         assert (blue > red + 0.2).sum() > 10 * deep
+
+
+def test_every_function_of_the_c_api_that_we_call_is_wrapped():
+    """Add any that this names to python/src/c_api.in."""
+    symbols = subprocess.check_output(["nm", "--dynamic", shoal._native.__file__], text=True).split()
+    names = {it for it in symbols if it.startswith(("Py", "_Py"))}
+    functions = {it for it in names if not it.startswith(("PyExc_", "PyInit_")) and not it.endswith(("_Type", "Struct"))}
+    assert "PyOS_FSPath" in functions
+    assert {it for it in functions if f"__wrap_{it}" not in symbols} == set()

@@ -178,6 +178,27 @@ def test_a_spawned_workers_exit_handler_still_has_its_node(own, tmp_path):
     assert found_elsewhere(f"{own}=1") == [own]
 
 
+@pytest.mark.parametrize("call", ["Index", "xattrs"])
+def test_an_exit_is_clean_while_a_daemon_thread_converts_an_argument(call):
+    child = script(f"""
+        import collections, threading, time
+        inside = threading.Event()
+        class Endless(collections.UserDict):
+            def keys(self):
+                inside.set()
+                while True:
+                    time.sleep(0.001)
+            __fspath__ = keys
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.2)
+        sys.slow_exit = SlowExit()
+        threading.Thread(target=shoal._native.{call}, args=[Endless()], daemon=True).start()
+        assert inside.wait(30)
+    """)
+    ends_well(child)
+
+
 def test_an_exit_gives_up_on_a_cluster_that_is_gone_and_says_so(own):
     child = script(f"node = shoal.Node({CONFIG!r}); node.write('{own}', b''); print(); input()")
     child.stdout.readline()
