@@ -15,4 +15,4 @@
 
 With the fix, a release build without LTO had 0 of 113 and 0 of 6. One with LTO wasn't tried.
 
-**Still open.** Before the fix, `weakref`'s exit handler was also seen to die of "dictionary changed size during iteration": daemon threads were making and ending finalizers, as each search of a `Mount` does. Nothing here changes that. The same handler runs the last sync of a `Node` that was never closed, so it could skip that sync. No such loss was reproduced.
+**A second fault.** Before the fix, `weakref`'s exit handler was also seen to die of "dictionary changed size during iteration": daemon threads were making and ending finalizers, as each search of a `Mount` did. The same handler runs the last sync of a `Node` that was never closed, so it could skip that sync. No such loss was reproduced. Searches now close their descriptors by `__del__`, and leave that table alone.

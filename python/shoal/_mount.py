@@ -5,7 +5,6 @@ from __future__ import annotations
 import errno
 import os
 import select
-import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -22,13 +21,25 @@ _PREFIX = "user.tag."
 _ROOT_INODE = 1
 
 
+class _Closer:
+    """Closes a descriptor along with its owner.
+
+    A daemon thread that used `weakref.finalize` could break that module's exit handler, which also closes each `Node`.
+    """
+
+    def __init__(self, fd: int) -> None:
+        self._fd, self._close = fd, os.close
+
+    def __del__(self) -> None:
+        self._close(self._fd)
+
+
 class _Directory:
     """An open directory. Each call and search holds this, so that its number goes to no other file meanwhile."""
 
     def __init__(self, path: Path) -> None:
         self.fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-        # Other threads and exit handlers may still be using it then.
-        weakref.finalize(self, os.close, self.fd).atexit = False
+        self._closer = _Closer(self.fd)
         self.link, self.status, self._last_path = f"/proc/self/fd/{self.fd}", os.fstat(self.fd), path
 
     def path(self) -> Path:
@@ -60,7 +71,7 @@ class _Paths:
     def __init__(self, top: _Directory) -> None:
         self._top, self._is_tried, self._mounts = top, False, select.poll()
         table = os.open("/proc/self/mountinfo", os.O_RDONLY)
-        weakref.finalize(self, os.close, table).atexit = False
+        self._closer = _Closer(table)
         self._mounts.register(table, select.POLLPRI)
 
     def __call__(self, found: bytes) -> Path:

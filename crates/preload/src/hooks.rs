@@ -105,8 +105,8 @@ hooks! {
 
     // What hands descriptors to another process or program.
     vfork __vfork clone __clone => |_| start_child();
-    fork __fork _Fork daemon forkpty posix_spawn posix_spawnp system popen wordexp
-    execve execveat fexecve execv execvp execvpe execl execle execlp => |_| keep_nothing();
+    fork __fork _Fork daemon forkpty posix_spawn posix_spawnp system popen wordexp => |_| keep_nothing();
+    execve execveat fexecve execv execvp execvpe execl execle execlp => |_| replace_program();
     sendmsg sendmmsg => |_| all_real();
 
     // What changes how the kernel would judge a call.
@@ -150,6 +150,11 @@ fn start_child() -> Answer {
     keep_nothing()
 }
 
+fn replace_program() -> Answer {
+    process::end_lines();
+    keep_nothing()
+}
+
 fn keep_nothing() -> Answer {
     all_real().or_else(kept::close_all)
 }
@@ -167,6 +172,7 @@ fn raw_call(args: &Args) -> Answer {
         SYS_fcntl => fds::before_lease(args[1]),
         SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
         SYS_fork | SYS_close | SYS_close_range | SYS_dup2 | SYS_dup3 | SYS_umount2 => keep_nothing(),
+        SYS_execve | SYS_execveat => replace_program(),
         SYS_prctl => confine(args[1]),
         SYS_setuid
         | SYS_setgid

@@ -190,6 +190,12 @@ pub fn turn_off() -> Answer {
     give_up_leases()
 }
 
+/// `exec` kills the other threads, which then never close their [lines](crate::line). A child of `vfork` has none of these.
+pub fn end_lines() {
+    let own = home().filter(|home| home.pid.load(SeqCst) == rustix::process::getpid().as_raw_nonzero().get());
+    own.into_iter().flat_map(Home::rings).for_each(|ring| ring.is_replaced.store(1, SeqCst));
+}
+
 /// The next file goes through the mount, so that the kernel judges the process anew.
 pub fn give_up_leases() -> Answer {
     home()?.with(|process| {
