@@ -1,5 +1,7 @@
 # Hedged commits
 
+**They are off by default.** They won in the simulation, and [lost on separate machines](../measurements/separate-machines.md#6-hedged-commits), three times of three.
+
 **The problem.** On [36 stores](../measurements/separate-machines.md), sync p99 was 100 to 400 ms by half minutes, and the limit is 250. A few stores are always slow there.
 A node writes its commits to one store for a minute or more, so each store has 3% of all syncs, and the slowest alone sets the p99.
 

@@ -64,3 +64,8 @@ Once disk 1 is removed, the journal has no spares, and each batch takes a second
 - Confined to one core, `remove-disk-of-format-7` hung once in two runs, before it had ordered any removal. The mount's prompt thread, at real-time priority 2, spun for four minutes while its bulk thread, at 1, was runnable.
   Stopping the process for a moment ended that. It looks like a priority inversion. Where it spun isn't known, nor whether it happens without this change.
 - Two tests of `hostile/nonsense` failed once, on a machine with ten runnable threads a core. Their output was lost.
+
+## H660: a removal that stalls
+
+An independent check wrote one file of 100 MiB to 15 disks of 128 MiB, with `rest_time=100ms` and `merge_delay=200ms`, and removed disks one by one. Going from three to two, the move stopped 17 to 30 MiB short, four times of four.
+It named no wait, the space in use doubled, and creates gave `ENOSPC` until `--cancel`. Nothing was lost. One removal from three disks with default settings finished, as did all with disks of 1 GiB. The cause is unknown.

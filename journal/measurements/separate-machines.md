@@ -118,7 +118,34 @@ So searches kept their limit in 16 half minutes of 20, and syncs in 11. This is 
 **The questions, written before any machine was started:** do [hedged commits](../decisions/hedged-commits.md) bring sync p99 under 250 ms at the peak, and what does losing the leader's machine cost now?
 The simulation has no recalls and no true flushes, and 32 cores can't make 400,000 files a second under `shoal run`. The cluster is the day's, but the volume begins empty, which spares the fill.
 
+`96970923`, a true release build, with 400,000 files a second offered under `shoal run`. These machines were slower than the earlier ones: under load a bare round trip took 4 to 9 ms at the median, and the first leader's host withheld half of its time. No answer was wrong.
+
+| 60 s each, alternately, on new mounts | `hedge_delay=0s` | `10ms` |
+|---|---|---|
+| Sync p50, ms | 54; 56; 52 | 63; 59; 107 |
+| Sync p99, ms | 265; 228; 289 | **350; 335; 1,004** |
+| Search p99, ms | 220; 273; 345 | 267; 254; 515 |
+| Thousand files a second | 359; 387; 354 | 377; 396; 375 |
+
+**Hedging lost every turn, so it is off.** By reading, it can hardly help this job: one file in twenty has 4 KiB of data, so nearly every sync's commit has some, and can't be hedged. The simulation's commits had none. We didn't trace what it costs.
+
+Then, without it, 330 s on a nearly empty volume. The leader's machine was destroyed at about 205 s. The run made 392,600 files a second, with one failover, and the longest sync took 2.2 s.
+
+| By half minutes | ms | Whole run |
+|---|---|---|
+| Sync p99 | 930, 598, 485, 521, 818, 886, 1,624, 236, 235, 265, 351 | 781 |
+| Search p99 | 1,200, 284, 264, 300, 418, 433, 3,078, 409, 367, 468, 535 | 1,124 |
+| Search p50, for a station | 49, 53, 78, 58, 69, 86, 146, 117, 92, 107, 136 | |
+
+- **Both limits were missed by far, and by more than in section 5.** Syncs became over twice as fast once the starved leader was gone. Searches kept slowing, and we don't know why.
+- **Whether that is the machines or the build is open.** `2e1a22d6`, but with assertions, made 237,000 a second on these machines in one run of 60 s, with search p99 at 433 ms and sync p99 at 151. Its retags were as slow as this build's, at 160 ms against 95 to 148, where the earlier machines had 43.
+- The new leader took 0.4 s to take over. Standbys helped it after another 0.3 to 0.6 s, but **still followed it only after 1.5 s.** So hanging up on them wasn't the cause.
+- **One server alone collapses under this load.** We ran that by mistake. It made 100,000 files a second and then 41,000; leases lapsed 634 times, nine healthy nodes were fenced, and one lost its mount.
+- The volumes weren't checked afterwards.
+
 ## What to try next
 
 - [Syncs, and standbys that take 1.5 s to follow](../decisions/syncs-and-failovers-on-many-stores.md).
+- Run `c439a9da` and this build alternately on the same machines.
+- Give the lead, and the searches, to servers whose machines are quick. Slow the writers before leases lapse.
 - Lock servers were never run against `leader_locks_per_s=1G` on the same machines. The gain from 109,000 to 298,000 is of several changes, and of twice the machines.
