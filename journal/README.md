@@ -206,6 +206,7 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [The whole archive](measurements/archive.md)
 - [Compacting the tag index](measurements/compaction.md)
 - [The main job, with roles for the servers](measurements/main-job-with-roles.md)
+- [The main job on one machine, `96f414a` against `96970923`](measurements/main-job-on-one-machine.md)
 - [Shoal and its peers](measurements/peers.md)
 - [Performance](measurements/performance.md)
 - [The main job on separate machines](measurements/separate-machines.md)
