@@ -4,7 +4,7 @@ The same work on Shoal, CephFS, GlusterFS, MooseFS and local XFS, and the same t
 three runs, in their order, and within a run the systems took turns. The scripts in [bench/](../../bench) name the packages that they need.
 
 These are small set-ups on one 8-core virtual machine that ran nothing else, nearly as Debian 12 ships them. An expert with many machines would get far more from each
-peer, and all three do things that Shoal doesn't, such as keeping replicas. Shoal was `5e4b8d3`.
+peer, and all three do things that Shoal doesn't, such as keeping replicas. Shoal was `5e4b8d3`. Only [the main job's writers](#the-main-jobs-writers) have been measured again, on another machine.
 
 ## How each was set up
 
@@ -42,6 +42,23 @@ chunks (`HDD_FSYNC_BEFORE_CLOSE`), and we left that off, as it comes. The writer
 
 16 mounts with two writers each, no searches. Files a second, over the time until the last sync had returned. A sample was read
 back through other mounts, and no answer was wrong. `bench/plot-peers.py` draws the README's picture from this table.
+
+Shoal was `96970923`, without link-time optimisation, on 32 virtual cores of AMD EPYC with Linux 6.18.
+
+| | With shared directories, retags and deletions | Own directories only | Sync p99, worst |
+|---|---|---|---|
+| Shoal | 22,755, 31,119, 27,089 | 38,535, 39,861, 34,785 | 36 ms |
+| CephFS | 592, 611, 480 | 620, 566, 513 | Doesn't sync |
+| GlusterFS | 2,897, 2,890, 915 | 2,837, 2,700, 1,141 | Doesn't sync |
+| MooseFS | 3,786, 4,170, 1,880 | 3,189, 3,127, 1,560 | Doesn't sync |
+| XFS | 24,246, 27,224, 25,820 | 23,955, 28,420, 22,235 | 18 s |
+
+Shoal and XFS are level in the first column: their ranges overlap. The host was shared. In each run of three minutes the virtual cores waited for it 82, 12 and 476 s in all, which probably spoiled the third runs of GlusterFS and MooseFS. Those aren't the medians.
+
+**Shoal's figures are lower than those below,** by 27% and 47%, though it had four times the cores. So are XFS's, by 35% and 48%, and CephFS's, while GlusterFS's and MooseFS's fell by 4 to 18%.
+That points to the machine, but the earlier build wasn't run beside this one, so a slowdown with 16 mounts isn't ruled out.
+
+## The same writers, with `5e4b8d3` on eight cores
 
 | | With shared directories, retags and deletions | Own directories only | Sync p99, worst |
 |---|---|---|---|
