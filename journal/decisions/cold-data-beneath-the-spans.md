@@ -56,3 +56,17 @@ One suspicion was wrong. `prune` ignores temporary snapshots, but those serve on
 - `prune` reads the metadata of every snapshot, and can't know of backups of the disks. A third check also made it delete the original's object, from an old copy that was poured into the original's own directory.
   No mark of origin tells that from the original. So `prune` now refuses a bucket without versioning, and no deletion of ours is final. The alternative was to have no `prune`, and pay for dead objects for ever.
 - `object_store` brings an HTTP stack into the build.
+
+## How fast it is
+
+`96970923`, without link-time optimisation, on 32 virtual cores, three times on a new volume with one store. S3 was Ceph's gateway with one OSD on loopback, as `tests/trials/s3.sh` starts it. Each command was given a directory of files of random bytes.
+
+| | Files | Seconds | Median |
+|---|---|---|---|
+| `shoal release` | 20,000 of 16 KiB | 2.58; 2.68; 2.58 | 7,750 files a second |
+| | 4 of 256 MiB | 4.11; 4.21; 4.10 | 249 MiB a second |
+| `shoal stage` | 20,000 of 16 KiB | 29.0; 29.3; 29.6 | 680 files a second |
+| | 4 of 256 MiB | 2.07; 2.33; 2.28 | 449 MiB a second |
+
+**Staging small files takes eleven times as long as releasing them.** Why wasn't looked into, and a distant bucket wasn't tried.
+Afterwards every file's checksum was right through another mount, and `shoal check` was clean.

@@ -52,6 +52,13 @@ It hasn't recurred, in 49 seeds with the change, so its cause is not known.
 | Moved pages lose their parity | A new scenario |
 | No receipt on the next disk | A new scenario: the old first disk is served |
 
+## How fast it is
+
+`96970923`, without link-time optimisation, on 32 virtual cores, three times on a new, idle volume with three stores and eight mounts. It held four files of 256 MiB, 20,000 of 16 KiB, and about 208,000 of the main job's.
+
+`shoal remove-disk 2 --rate 100GiB` took 7.85, 7.88 and 8.12 s, for a disk with 469, 502 and 523 MiB in use. That is about 64 MiB a second with no limit in effect, which is below the default rate. One small size can't tell fixed waits from the speed of copying, so it says little about a large disk.
+Afterwards the checksums of the 20,004 larger files were right, and `shoal check` was clean.
+
 ## What it costs
 
 While no disk is leaving, a sync or a search makes no further request. Each call to a disk other than the first takes two more locks and up to two allocations, and the leader's news is three bytes longer.

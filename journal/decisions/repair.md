@@ -50,3 +50,5 @@ Then about half failed later on. Deleting an inode left it out of the commit's s
 ## What it costs
 
 Six passes over the metadata, each in one task: pages, two surveys, index, totals and space. The last three could be one. They were left apart since two existed, and a repair is rare. It has not been timed on a large volume.
+
+On an undamaged volume of about 228,000 files, `shoal repair --dry-run` took 0.22, 0.21 and 0.22 s to find nothing to repair (`96970923`, without link-time optimisation, on 32 virtual cores, just after the files were written). A repair of real damage wasn't timed.
