@@ -591,3 +591,4 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [A search gave a path that the file never had](bugs/a-path-from-two-moments.md)
 - [H255 again: Python aborted at its exit, in a call that PyO3 made](bugs/H255-any-call-of-the-c-api.md)
 - [A line that outlives `exec`](bugs/a-line-that-outlives-exec.md)
+- [H663: `shoal up --claim restore` stood still once](bugs/H663-a-claim-that-stood-still.md)
