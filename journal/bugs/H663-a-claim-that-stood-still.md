@@ -11,4 +11,4 @@ The store took the claim and opened the disk. Then no process logged anything fo
 | A real-time thread held the core, as in H662 | Ordinary threads would still get a twentieth, but not the thread that writes the log. The timeout fired up to a second late | A server has no other real-time thread, and the mount logged no start |
 | The trial's scratch disk stalled | The log and the store's state are both on it | We saw nothing of it in the kernel's log |
 
-The restore and the claim were then repeated 742 times, each on one core but on the machine's own disk, with a watcher that would have taken a profile after 9 s. None was slow.
+The restore and the claim were then repeated 742 times, each on one core but on the machine's own disk, with a watcher that would have taken a profile after 9 s. None was slow. The whole trial passed 78 times of 78.
