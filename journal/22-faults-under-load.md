@@ -342,3 +342,15 @@ An independent check accepted the workload and the bound. It refused our first r
 | Reads of the mapping; **those that missed another node's `msync`** | 7,326; **45** | 7,166; **67** |
 
 Sizes were behind only where [posix.md](../docs/coherence.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**
+
+## `5da37e94`
+
+A development build. No run had a wrong answer or lost a sync, and each volume checked clean.
+
+| Run | Seconds | Faults |
+|---|---|---|
+| 240 mounts | 210 | 64 |
+| 6 mounts, `--via preload`, on four cores | 300 | 219 |
+| 6 mounts, `--fill`, on four cores. The last filling took 51 s | 300 | 76 |
+
+20,000 new seeds of the simulation, from 7,310,000, passed on `96970923`.
