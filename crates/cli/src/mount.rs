@@ -48,8 +48,8 @@ pub struct Mount {
     /// all its programs save by `fsync`, `fdatasync` or `O_SYNC`. Any other mount ignores it.
     #[arg(long)]
     only_fsync_saves: bool,
-    /// Wake busy programs on the mount's own core, by narrowing their CPU affinity during each answer
-    #[arg(long)]
+    /// Does nothing. Commands that name it keep working.
+    #[arg(long, hide = true)]
     steer_callers: bool,
     /// Refuse all changes
     #[arg(long)]
@@ -115,12 +115,11 @@ impl Mount {
             .map_or_else(|error| error.kind() == std::io::ErrorKind::NotFound, |it| !it.is_dir());
         ensure!(!absent, "can't mount on {at}: there is no such directory");
         shoal_fuse::ensure_empty(&self.at).with_context(|| format!("can't mount on {at}"))?;
-        let Self { ro, nosuid, nodev, noexec, only_fsync_saves, steer_callers, .. } = self;
+        let Self { ro, nosuid, nodev, noexec, only_fsync_saves, .. } = self;
         let restrictions = Restrictions { ro, nosuid, nodev, noexec };
         let options = Options {
             restrictions,
             only_fsync_saves,
-            steer_callers,
             volume: volume_name(&config.stores),
             access: config.access_text().unwrap_or_default(),
         };

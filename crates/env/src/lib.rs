@@ -9,12 +9,10 @@
 mod bucket;
 mod frame;
 pub mod handshake;
-mod inheriting;
 mod keys;
 mod lobby;
 mod marks;
 mod names;
-mod ration;
 mod real;
 mod revocations;
 mod signal;
@@ -42,7 +40,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use bucket::Bucket;
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
-pub use inheriting::InheritingMutex;
 pub use keys::{Keys, NewKey};
 pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
@@ -97,7 +94,7 @@ pub enum Lane {
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
     /// A node's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
-    /// First hits have a thread apart from long searches, with real-time priority for a tenth of its time.
+    /// First hits have a thread apart from long searches.
     Query { is_long: bool },
 }
 

@@ -17,11 +17,12 @@ use shoal_format::machine_keys::KeyId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::inheriting::IS_REAL_TIME;
 use crate::names::Names;
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Revocations, Side, Stream, socket};
 
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
+/// Each step of priority takes this off a thread's nice value, which triples its share of a crowded core.
+const NICE_STEP: i32 = 5;
 
 /// How many threads each [`Lane`] has.
 #[derive(Debug, Clone, Copy)]
@@ -30,7 +31,7 @@ pub struct Threads {
     /// Searches have twice as many of their own. With none, the first prompt thread does their work.
     pub transfer: usize,
     pub bulk: usize,
-    /// Each lane's real-time priority, or 0 for none. Prompt threads renew leases, answer recalls and
+    /// Each lane's [priority](RealHost::put_first), or 0 for none. Prompt threads renew leases, answer recalls and
     /// pass on replies, and a server's bulk threads merge. Others are waiting for all of that, and on a
     /// busy machine would be waiting for every process that is ahead of it in the queue.
     pub priorities: [i32; 2],
@@ -65,9 +66,7 @@ pub struct RealHost {
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
-    /// A node's commits run there, and syncs and other nodes' recalls wait for them.
-    rations_bulk: bool,
-    /// Started when they are first needed, but for a node's first hits.
+    /// Started when they are first needed.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
     revocations: Arc<Revocations>,
@@ -107,6 +106,9 @@ impl Drop for Background {
 }
 
 impl RealHost {
+    /// The highest [priority](Self::put_first), for work that has to end before a lease does.
+    pub const URGENT: i32 = 4;
+
     /// Without keys there is no TLS, and whoever can reach a port is trusted.
     pub fn start(threads: Threads, keys: Option<Keys>) -> io::Result<Env> {
         allow_many_files();
@@ -132,7 +134,6 @@ impl RealHost {
                 prompt,
                 first_transfer,
                 bulk,
-                rations_bulk: priorities[0] > 0 && priorities[1] == 0,
                 queries: Default::default(),
                 keys,
                 revocations: Arc::default(),
@@ -140,10 +141,6 @@ impl RealHost {
             }),
             Arc::default(),
         );
-        if transfer == 0 && priorities[0] > 0 {
-            // A new thread has no priority until it has run.
-            env.detach(Lane::Query { is_long: false }, async {});
-        }
         Ok(env)
     }
 
@@ -152,37 +149,31 @@ impl RealHost {
         Instant::default() + read_clock(libc::CLOCK_BOOTTIME)
     }
 
-    /// Puts this thread ahead of all ordinary work on the machine, where that is allowed. Elsewhere it asks for the
-    /// shortest time slices. That gets it no more time, but since Linux 6.12 it then runs as soon as it wakes.
+    /// Gives this thread the shortest time slices, so that since Linux 6.12 it runs as soon as it wakes. Where that is
+    /// allowed it also gets a larger share of a crowded core: `priority` goes from 1 to 4.
+    ///
+    /// This must not be real-time priority. Channels and the allocator spin while another thread is in the middle of a
+    /// step, and a real-time thread would keep that one from ever finishing it.
     pub fn put_first(priority: i32) {
-        let parameter = libc::sched_param { sched_priority: priority };
-        // SAFETY: the parameter is valid for reading, and 0 is this thread.
-        if unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) } == 0
-        {
-            return IS_REAL_TIME.set(true);
-        }
         // SAFETY: all zeros is a valid `sched_attr`, which is valid for reading and writing, and 0 is this thread.
         unsafe {
-            let mut attributes: libc::sched_attr = std::mem::zeroed();
-            if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of_val(&attributes), 0)
-                == 0
+            let mut own: libc::sched_attr = std::mem::zeroed();
+            if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut own, size_of_val(&own), 0) != 0
+                || own.sched_priority > 0
             {
-                attributes.sched_runtime = SHORTEST_SLICE.as_nanos() as u64;
-                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+                return;
+            }
+            own.sched_runtime = SHORTEST_SLICE.as_nanos() as u64;
+            let favoured = libc::sched_attr {
+                sched_policy: libc::SCHED_OTHER as u32,
+                sched_nice: own.sched_nice.min(-NICE_STEP * priority),
+                sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+                ..own
+            };
+            if libc::syscall(libc::SYS_sched_setattr, 0, &raw const favoured, 0) != 0 {
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const own, 0);
             }
         }
-    }
-
-    /// Makes this an ordinary thread again.
-    pub(crate) fn put_back() {
-        IS_REAL_TIME.set(false);
-        let parameter = libc::sched_param { sched_priority: 0 };
-        // SAFETY: the parameter is valid for reading, and 0 is this thread.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, &parameter) };
-    }
-
-    pub(crate) fn thread_time() -> Duration {
-        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     fn here(&self) -> &Handle {
@@ -217,7 +208,7 @@ impl Host for RealHost {
     }
 
     fn thread_time(&self) -> Duration {
-        Self::thread_time()
+        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     fn random(&self) -> u64 {
@@ -239,14 +230,11 @@ impl Host for RealHost {
                 let threads = if let Lane::Transfer(_) = lane { transfer } else { search };
                 threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
             }
-            Lane::Bulk if self.rations_bulk => self.bulk.1.spawn(crate::ration::rationed(task)),
             Lane::Bulk => self.bulk.1.spawn(task),
             Lane::Query { is_long } => {
                 let start = || Background::new(&mut Builder::new_multi_thread(), "query", 1, 0, 0).ok();
-                match self.queries[usize::from(is_long)].get_or_init(start) {
-                    Some(thread) if !is_long => thread.1.spawn(crate::ration::rationed(task)),
-                    thread => thread.as_ref().unwrap_or(&self.bulk).1.spawn(task),
-                }
+                let thread = self.queries[usize::from(is_long)].get_or_init(start);
+                thread.as_ref().unwrap_or(&self.bulk).1.spawn(task)
             }
         };
     }

@@ -2,8 +2,11 @@
 //!
 //! All of this blocks.
 
+use std::ffi::OsStr;
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::ptr::null;
+use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -282,12 +285,13 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
 /// no longer runnable, or has had a processor for a millisecond.
 ///
 /// False if it was found asleep where no signal can wake it. That may be at a page, just after the answer has gone in.
+/// It allocates nothing, since `hurry` calls it at real-time priority.
 pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool {
     let mut first = None;
     while is_awaited() {
-        match read(thread, "status") {
-            Ok(status) if !status.contains("\nState:\tR") => return !status.contains("\nState:\tD"),
-            Ok(_) => {}
+        match status_field(thread, "State:") {
+            Ok(Some('R')) => {}
+            Ok(state) => return state != Some('D'),
             Err(_) if !exists(thread) => break,
             // `hidepid` hides it for good, so only time can tell.
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {}
@@ -311,7 +315,23 @@ pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool
 }
 
 pub fn time_run(thread: u32) -> Option<Duration> {
-    Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
+    word_after(thread, "schedstat", "").ok()?.map(Duration::from_nanos)
+}
+
+/// One of the first few fields of its `status`.
+pub fn status_field<T: FromStr>(thread: u32, label: &str) -> io::Result<Option<T>> {
+    word_after(thread, "status", label)
+}
+
+/// The word that follows `label` at the start of one of a file's first lines. It allocates nothing.
+fn word_after<T: FromStr>(thread: u32, file: &str, label: &str) -> io::Result<Option<T>> {
+    let (mut path, mut start) = (io::Cursor::new([0; 64]), [0; 256]);
+    io::Write::write_fmt(&mut path, format_args!("/proc/{thread}/task/{thread}/{file}"))?;
+    let path = OsStr::from_bytes(&path.get_ref()[..path.position() as usize]);
+    let length = io::Read::read(&mut std::fs::File::open(path)?, &mut start)?;
+    let rest =
+        start[..length].split(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(label.as_bytes()));
+    Ok(rest.and_then(|rest| str::from_utf8(rest).ok()?.split_whitespace().next()?.parse().ok()))
 }
 
 /// Its limit on the sizes of files, if it is seen to have one.

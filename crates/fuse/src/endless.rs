@@ -45,7 +45,7 @@ impl Endless {
         let shift = Arc::new(Mutex::new(Shift { left, doing: None }));
         let (theirs, device, waiter) = (shift.clone(), connection.clone(), thread::current());
         let raising = thread::Builder::new().spawn(move || {
-            RealHost::put_first(1);
+            RealHost::put_first(RealHost::URGENT);
             let thread = nix::unistd::gettid().as_raw();
             let next = || {
                 let mut shift = theirs.lock();

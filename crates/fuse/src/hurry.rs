@@ -13,8 +13,9 @@ use crate::callers;
 use crate::setters::Setter;
 
 /// Ours, so that a caller can never keep us from taking its priority away again.
-const HIGHEST: i32 = 99;
+const HIGHEST: u32 = 99;
 const LENT: u32 = 98;
+const RESET_ON_FORK: u64 = libc::SCHED_FLAG_RESET_ON_FORK as u64;
 
 /// Returns once none of these answers can be taken in any more, or after `patience`. Gives the threads that have yet to run.
 pub fn hurry(setters: &[Setter], patience: Duration) -> Vec<u32> {
@@ -44,23 +45,32 @@ pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) 
 
 /// Without the right to set priorities, this only waits. False if its time ran out.
 fn make_run(thread: u32, until: Instant) -> bool {
-    RealHost::put_first(HIGHEST);
+    let Some(ours) = scheduling_of(0) else { return false };
+    schedule(0, real_time(HIGHEST, ours));
+    let has_run = lend_priority(thread, until);
+    schedule(0, libc::sched_attr { sched_flags: RESET_ON_FORK, ..ours });
+    has_run
+}
+
+fn real_time(sched_priority: u32, own: libc::sched_attr) -> libc::sched_attr {
+    libc::sched_attr {
+        sched_policy: libc::SCHED_RR as u32,
+        sched_priority,
+        sched_flags: RESET_ON_FORK,
+        ..own
+    }
+}
+
+/// This is all that Shoal runs at real-time priority. It must neither allocate nor take a lock, since either can spin on
+/// a thread that we keep from running.
+fn lend_priority(thread: u32, until: Instant) -> bool {
     // Another mount's loan must not be taken for its own.
     let own = scheduling_of(thread).filter(|own| {
         own.sched_policy != libc::SCHED_DEADLINE as u32 && own.sched_priority < LENT && !is_lent(own)
     });
     let process = process_of(thread);
     if let Some(own) = own {
-        let sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
-        schedule(
-            thread,
-            libc::sched_attr {
-                sched_policy: libc::SCHED_RR as u32,
-                sched_priority: LENT,
-                sched_flags,
-                ..own
-            },
-        );
+        schedule(thread, real_time(LENT, own));
     }
     callers::wait_until_it_has_run(thread, || RealHost::now() < until);
     let has_run = RealHost::now() < until;
@@ -76,16 +86,13 @@ fn make_run(thread: u32, until: Instant) -> bool {
 
 /// Any thread may lower a real-time priority, so that says nothing. But only with privilege can it clear this flag.
 fn is_lent(how: &libc::sched_attr) -> bool {
-    how.sched_priority > 0 && how.sched_flags & libc::SCHED_FLAG_RESET_ON_FORK as u64 != 0
+    how.sched_priority > 0 && how.sched_flags & RESET_ON_FORK != 0
 }
 
 /// `None` if the thread has ended.
 fn process_of(thread: u32) -> Option<u32> {
-    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
-    field("State:\t").filter(|state| !state.starts_with(['Z', 'X']))?;
-    field("Tgid:\t")?.parse().ok()
+    callers::status_field::<char>(thread, "State:").ok()?.filter(|state| !matches!(state, 'Z' | 'X'))?;
+    callers::status_field(thread, "Tgid:").ok()?
 }
 
 fn scheduling_of(thread: u32) -> Option<libc::sched_attr> {

@@ -71,7 +71,6 @@ mod side_door;
 mod sightings;
 mod snapshots;
 mod staggered;
-mod steering;
 mod submissions;
 mod sure_size;
 mod sweep;

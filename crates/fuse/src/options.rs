@@ -20,8 +20,6 @@ pub struct Options {
     pub restrictions: Restrictions,
     /// Don't commit each change, even if the kernel won't pass `syncfs` on.
     pub only_fsync_saves: bool,
-    /// See `steering`.
-    pub steer_callers: bool,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
     /// How another process on this machine can reach the disks, if it may read the keys.

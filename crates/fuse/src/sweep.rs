@@ -182,7 +182,7 @@ impl Sweep {
         let sweeping = self.sweeping.clone();
         let thread = std::thread::Builder::new().spawn(move || {
             let _sweeping = sweeping;
-            RealHost::put_first(1);
+            RealHost::put_first(RealHost::URGENT);
             let next = || {
                 let mut shift = theirs.lock();
                 let pages = if shift.is_over { None } else { shift.left.pop() };

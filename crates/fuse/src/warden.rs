@@ -512,7 +512,7 @@ pub fn run_last() -> io::Result<()> {
     let Handed { connections, hidden_abort, open_files, outbox, last_requests, port: _port } =
         Handed::take()?;
     let connection = connections.visible.clone();
-    RealHost::put_first(1);
+    RealHost::put_first(RealHost::URGENT);
     let inodes = open_files.inodes().into_iter().map(Inode::File).chain(connections.twins());
     sweep_for_good(&connections, &inodes.map(|inode| (inode, i64::MAX as u64)).collect());
     send_copy(&outbox, &connection, Instant::default());
@@ -544,7 +544,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     };
     let mut voucher = Voucher::new(keys, open_files.clone(), port)?;
     let appenders = Appenders::as_told();
-    RealHost::put_first(1);
+    RealHost::put_first(RealHost::URGENT);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use shoal_disk::Volume;
-use shoal_env::{Env, InheritingMutex, Instant, Mark, Signal};
+use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::shard::{MainTree, TreeUpdate};
@@ -43,7 +43,7 @@ pub struct Core {
     pub cold: OnceLock<Arc<crate::cold::Tier>>,
     /// If this is a view of a snapshot, what stands in for the leader.
     pub image: Option<Image>,
-    pub state: InheritingMutex<State>,
+    pub state: parking_lot::Mutex<State>,
     pub signals: Arc<Signals>,
     pub ended: Arc<Signal>,
 }
@@ -161,7 +161,7 @@ impl Core {
     ) -> Arc<Self> {
         let (signals, ended) = (Arc::<Signals>::default(), Arc::<Signal>::default());
         Arc::new_cyclic(|core| Self {
-            state: InheritingMutex::new(State {
+            state: parking_lot::Mutex::new(State {
                 env: env.clone(),
                 settings: settings.clone(),
                 signals: signals.clone(),

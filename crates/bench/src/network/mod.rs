@@ -26,8 +26,6 @@ pub use args::NetworkArgs;
 use links::{Link, Links};
 use queue::Queue;
 
-/// Above that of any thread of the cluster: a real network doesn't wait for a processor.
-const PRIORITY: i32 = 5;
 /// Above the groups of a cluster's own processes.
 const FIRST_GROUP: u32 = 0x7100_0000;
 
@@ -91,7 +89,8 @@ impl Network {
         for (queue, mark, port) in queues {
             let links = network.0.clone();
             std::thread::Builder::new().name("network".into()).spawn(move || {
-                RealHost::put_first(PRIORITY);
+                // A real network doesn't wait for a processor.
+                RealHost::put_first(RealHost::URGENT);
                 links.carry(&queue, mark, port).expect("the emulated network failed");
             })?;
         }

@@ -90,11 +90,6 @@ impl Requests {
         self.mounted.end_description(ino, handle);
     }
 
-    /// Comes first in a request that is quickly answered, and whose caller waits.
-    fn steer(&self, request: &fuser::Request) -> Option<crate::steering::Steered> {
-        self.mounted.terms.options.steer_callers.then(|| crate::steering::begin(request.pid()))?
-    }
-
     fn for_read(&self, len: usize) -> Self {
         self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt })
     }
@@ -116,7 +111,7 @@ impl Requests {
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
             parked::park(request, move |request| env.spawn(lane, request));
-        } else if !self.is_hidden && !crate::steering::is_on() {
+        } else if !self.is_hidden {
             self.mounted.linger.wait(&self.mounted.node);
         }
     }

@@ -41,7 +41,6 @@ fn own(name: &OsStr) -> Name {
 
 impl Requests {
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
-        let _steered = self.steer(request);
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request, dir);
         let allowed = if new.file_type == shoal_node::FileType::Regular {
@@ -89,7 +88,6 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let _steered = self.steer(request);
         if blank::is_name(name) && !is_ticket(ino(dir)) {
             return blank::send_entry(reply, dir);
         }
@@ -131,7 +129,6 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
-        let _steered = self.steer(request);
         let asker = Asker::of(request);
         if blank::is(file) {
             let may_pass = self.mounted.rings.is_reopening(asker);
@@ -159,7 +156,6 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
-        let _steered = self.steer(request);
         if blank::is(file) {
             return reply.error(Errno::EPERM);
         }
@@ -206,7 +202,6 @@ impl Filesystem for Requests {
         &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let _steered = self.steer(request);
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request, dir));
@@ -235,7 +230,6 @@ impl Filesystem for Requests {
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let _steered = self.steer(request);
         let (asker, name) = (Asker::of(request), own(name));
         change!(self, reply, |fs| fs.unlink(asker, ino(dir), &name).await, |_unanswered| reply.ok());
     }
@@ -255,7 +249,6 @@ impl Filesystem for Requests {
     }
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
-        let _steered = self.steer(request);
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |(handle, backing)| send_open(reply, handle, backing));
     }
@@ -272,7 +265,6 @@ impl Filesystem for Requests {
     }
 
     fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
-        let _steered = self.steer(request);
         if self.mounted.rings.is_own_close(Asker::of(request), ino(file)) {
             return reply.ok();
         }
@@ -330,7 +322,6 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
-        let _steered = self.steer(request);
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
         if !for_pages {
@@ -348,7 +339,6 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, by: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let _steered = self.steer(request);
         self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
         self.mounted.note_user(ino(file), by, asker.thread);
@@ -439,7 +429,6 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
         drop_sgid: bool, reply: ReplyEmpty,
     ) {
-        let _steered = self.steer(request);
         let (asker, name, value) = (Asker::of(request), own(name), Name::from_slice(value));
         let (file, existing) = (ino(file), convert::existing(flags));
         change!(self, reply, asker, |fs| fs.set_xattr(asker, file, &name, &value, existing, drop_sgid).await,
@@ -447,7 +436,6 @@ impl Filesystem for Requests {
     }
 
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        let _steered = self.steer(request);
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, asker, |fs| {
             let read = || unless_killed(fs.node.env(), asker.thread, unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)));

@@ -174,7 +174,7 @@ fn rescue(twin: File, mut list: File, mut line: UnixStream, until: Instant) -> i
     let ((tell_thread, thread), (tell_taken, taken)) = (mpsc::channel(), mpsc::channel());
     let (give_line, given) = mpsc::channel();
     std::thread::Builder::new().spawn(move || {
-        RealHost::put_first(1);
+        RealHost::put_first(RealHost::URGENT);
         tell_thread.send(nix::unistd::gettid()).ok()?;
         let references = take_cached(&twin, receive(&mut list).ok()?).ok()?;
         tell_taken.send(()).ok()?;
