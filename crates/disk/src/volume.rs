@@ -98,6 +98,12 @@ impl Volume {
         self.open_again(access, new_cache(cache_bytes)).await
     }
 
+    /// One founder alone, for a server that has yet to take the others.
+    pub async fn reopen_founder(&self, index: usize, access: Access) -> Result<Option<Arc<dyn Disk>>> {
+        let Some(device) = self.origin()?.0.founders().nth(index) else { return Ok(None) };
+        device.open(access).await.map(Some)
+    }
+
     /// The same disks and cache by connections of their own, for requests that must not queue behind ours.
     pub async fn open_beside(&self, access: Access) -> Result<Self> {
         self.open_again(access, self.0.cache.clone()).await

@@ -154,7 +154,8 @@ impl Server {
         let _watching =
             self.env.start(shoal_env::Lane::Prompt, async move { watched.watch_removals(&env).await });
         let prober = election::Prober::new(&self.env, &self.settings);
-        let mut candidate = election::Candidate { prober, stepped_aside: None, has_seen_led: false };
+        let mut candidate =
+            election::Candidate { prober, stepped_aside: None, has_seen_led: false, failed_terms: 0 };
         let (mut patience, read_errors) =
             (std::time::Duration::ZERO, || self.env.marks().get(Mark::ReadError));
         loop {
@@ -174,13 +175,16 @@ impl Server {
                         }
                     }
                 };
-                let term = tokio::select! {
+                let mut winner = tokio::select! {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
+                let term = winner.term;
+                // Until we lead.
+                candidate.failed_terms += 1;
                 // We have stopped accepting by now. A standby's port would hang up on those who come for the new leader.
-                election::take_other_disks(&observer, term, &address).await?;
+                winner.beating_through(election::take_other_disks(&observer, term, &address)).await?;
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 let won = (term, &*address);
                 upgrade::alone::listen_for_earlier_nodes(
@@ -216,7 +220,7 @@ impl Server {
             };
             let ending = match leader {
                 Ok(leader) => {
-                    candidate.has_seen_led = true;
+                    (candidate.has_seen_led, candidate.failed_terms) = (true, 0);
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
                     leader
                         .lead(

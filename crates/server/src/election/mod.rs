@@ -4,7 +4,11 @@
 //! The leader beats on every disk. A standby takes over when one of those beats stands still *while the standby
 //! itself reaches every disk*. So a leader that is cut off from any disk is replaced, and a disk that is down for
 //! everybody replaces nobody. One whose process or machine has gone is replaced sooner (`prober`).
+//!
+//! Taking a disk costs flushes, and nobody knows how slow those are. So a standby's patience doubles with each winner that is
+//! replaced before it has beaten on every disk, and an election ends on any disks that still flush.
 
+mod bid;
 mod heartbeat;
 mod prober;
 
@@ -18,6 +22,7 @@ use shoal_format::superblock::Signpost;
 use shoal_format::{Settings, Term};
 use tokio::sync::Notify;
 
+use self::bid::{Winner, bid};
 pub use self::heartbeat::Heartbeat;
 pub use self::prober::Prober;
 
@@ -26,6 +31,8 @@ pub use self::prober::Prober;
 const OTHER_DISK_PATIENCE: u32 = 2;
 /// Likewise on a disk that a new leader has yet to take. It flushes the earlier ones first.
 const UNTAKEN_DISK_PATIENCE: u32 = 8;
+/// Patience doubles no more often than this.
+const MOST_DOUBLINGS: u32 = 8;
 /// A standby asks for added disks once in so many looks.
 const LOOKS_PER_SEARCH: u32 = 8;
 /// And after a look that takes this long, since it may be waiting for a disk whose adding a crash has undone.
@@ -39,6 +46,8 @@ pub struct Candidate {
     pub stepped_aside: Option<(Term, Instant)>,
     /// A leader has been seen to beat.
     pub has_seen_led: bool,
+    /// How many terms in a row have ended before their winner was seen to beat on every disk.
+    pub failed_terms: u32,
 }
 
 /// Waits until the lead is vacant or abandoned, and takes it on the first disk. [`take_other_disks`] comes next.
@@ -49,13 +58,15 @@ pub async fn win(
     settings: &Settings,
     volume: &Volume,
     address: &str,
-    Candidate { prober, stepped_aside, has_seen_led }: &mut Candidate,
+    Candidate { prober, stepped_aside, has_seen_led, failed_terms }: &mut Candidate,
     has_copy: impl Fn() -> bool,
     replaced: &Notify,
-) -> Result<Term> {
+) -> Result<Winner> {
     let interval = settings.heartbeat / 2;
-    let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
+    let usual = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
     let mut lookout = Lookout::default();
+    // The term that we find may have been led for long.
+    let mut is_unproven = false;
     loop {
         let known_term = lookout.beats.first().map(|first| first.lead.term);
         // A search for added disks reads, and so says less about how long machines stand still.
@@ -65,6 +76,13 @@ pub async fn win(
             continue;
         };
         looked?;
+        if known_term.is_some_and(|term| term != lookout.beats[0].lead.term) {
+            *failed_terms += u32::from(std::mem::replace(&mut is_unproven, true));
+            replaced.notify_one();
+        } else if lookout.leader_has_every_disk(volume) {
+            (*failed_terms, is_unproven) = (0, false);
+        }
+        let enough = usual.saturating_mul(1 << MOST_DOUBLINGS.min(*failed_terms));
         if lookout.leader_lacks_a_disk(volume, enough) {
             volume.note_removals().await?;
         }
@@ -73,26 +91,23 @@ pub async fn win(
         if is_bare && first.still_for == 0 && known_term == Some(first.lead.term) {
             prober.note_stall(began);
         }
-        if known_term.is_some_and(|term| term != first.lead.term) {
-            replaced.notify_one();
-        }
         // Only we can be listening at our address, so a lead in our name is one of our past lives.
         let vacant = first.lead.address.as_ref().is_none_or(|leader| leader == address);
         let yields = stepped_aside.is_some_and(|(ours, when)| {
             ours != first.lead.term && env.now() - when < settings.absence_timeout
         });
-        let (term, is_silent) = (first.lead.term.next(), vacant && !yields || first.still_for >= enough);
+        let is_silent = vacant && !yields || first.still_for >= enough;
         if (is_silent || lookout.leader_lacks_a_disk(volume, enough))
-            && volume.arbiter().take_lead(term, address, Some(&first.lead)).await?
+            && let Some(winner) = bid(env, volume, address, &first.lead, interval).await?
         {
             env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
-            return Ok(term);
+            return Ok(winner);
         }
         if let Some(gone) = prober.watch(&**volume.arbiter(), first.lead.clone(), has_copy()).await?
-            && volume.arbiter().take_lead(gone.term.next(), address, Some(&gone)).await?
+            && let Some(winner) = bid(env, volume, address, &gone, interval).await?
         {
             env.mark(Mark::LeaderFoundGone);
-            return Ok(gone.term.next());
+            return Ok(winner);
         }
     }
 }
@@ -113,6 +128,8 @@ struct Beat {
     /// Counted in looks, not in time: after a pause of ours or of a disk, the leader has had no more
     /// chance to beat than we have had to look.
     still_for: u32,
+    /// Within this term. Taking the disk doesn't count.
+    has_beaten: bool,
 }
 
 impl Lookout {
@@ -134,7 +151,9 @@ impl Lookout {
         }
         self.beats.resize_with(leads.len(), Beat::default);
         for (beat, lead) in self.beats.iter_mut().zip(leads) {
-            *beat = Beat { still_for: if lead == beat.lead { beat.still_for + 1 } else { 0 }, lead };
+            let has_beaten = lead.term == beat.lead.term && (beat.has_beaten || lead != beat.lead);
+            *beat =
+                Beat { still_for: if lead == beat.lead { beat.still_for + 1 } else { 0 }, lead, has_beaten };
         }
         // A signpost's read can queue behind data, which must not hold up a takeover.
         self.looks_until_search -= u32::from(self.beats[0].still_for == 0);
@@ -156,11 +175,17 @@ impl Lookout {
         Ok(())
     }
 
+    fn leader_has_every_disk(&self, volume: &Volume) -> bool {
+        let term = self.beats[0].lead.term;
+        let mut beats = self.beats.iter().enumerate();
+        beats.all(|(index, beat)| beat.lead.term == term && beat.has_beaten || volume.is_removed(index))
+    }
+
     fn leader_lacks_a_disk(&self, volume: &Volume, enough: u32) -> bool {
         let term = self.beats[0].lead.term;
-        self.beats.iter().enumerate().skip(1).any(|(index, Beat { lead, still_for })| {
-            let patience = if lead.term == term { OTHER_DISK_PATIENCE } else { UNTAKEN_DISK_PATIENCE };
-            *still_for >= enough.saturating_mul(patience) && !volume.is_removed(index)
+        self.beats.iter().enumerate().skip(1).any(|(index, beat)| {
+            let patience = if beat.lead.term == term { OTHER_DISK_PATIENCE } else { UNTAKEN_DISK_PATIENCE };
+            beat.still_for >= enough.saturating_mul(patience) && !volume.is_removed(index)
         })
     }
 }

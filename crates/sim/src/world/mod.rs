@@ -108,6 +108,8 @@ pub struct World {
     pub installed: Mutex<BTreeMap<Machine, Release>>,
     /// The key that it has, if not the cluster's. If this is empty, no process has any.
     pub keys: Mutex<BTreeMap<Machine, shoal_format::machine_keys::KeyId>>,
+    /// How much longer than usual each access to a machine's disk takes.
+    pub slow_disks: Mutex<BTreeMap<Machine, Duration>>,
 }
 
 struct State {
@@ -164,6 +166,7 @@ impl World {
             network: Mutex::default(),
             installed: Mutex::default(),
             keys: Mutex::default(),
+            slow_disks: Mutex::default(),
         });
         let mut steps = 0;
         log::enter(seed);

@@ -252,7 +252,8 @@ impl Host for Process {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let done = self.world.now() + self.world.up_to(self.world.physics.disk_delay);
+        let slowness = self.world.slow_disks.lock().get(&self.machine).copied().map_or(0, super::nanos);
+        let done = self.world.now() + slowness + self.world.up_to(self.world.physics.disk_delay);
         self.spawn(Lane::Bulk, self.world.sleep_until(done).map(|()| work()).boxed());
     }
 

@@ -38,6 +38,24 @@ fn a_standby_that_was_following_takes_over_from_its_copy() {
     }
 }
 
+#[test]
+fn an_election_ends_however_slow_the_disks_are() {
+    for (servers, disks, millis) in
+        [(3, 1, 100), (5, 2, 600), (3, 3, 2000), (7, 1, 5000), (4, 2, 5000), (7, 3, 10_000)]
+    {
+        play(0..2, Shape { servers, disks, ..small() }, async |cluster, []| {
+            let (world, leader, access) =
+                (&cluster.world, cluster.leader().await, Duration::from_millis(millis));
+            world.sleep(2 * SECOND).await;
+            world.slow_disks.lock().extend(cluster.stores().map(|store| (store, access)));
+            leader.strike(Blow::Kill);
+            world.sleep(10 * SECOND + 30 * access).await;
+            assert_eq!(world.count(Mark::TookLead), 2, "{servers} servers, {disks} disks, {access:?}");
+            world.slow_disks.lock().clear();
+        });
+    }
+}
+
 /// They are more than a lobby holds.
 #[test]
 fn thousands_of_nodes_join_at_once_and_come_back_after_a_failover() {
