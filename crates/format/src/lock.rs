@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
+use crate::release::Since;
 use crate::{CommitNo, Key, KeyRange, Kind, Ptr, Slot};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,6 +87,9 @@ pub struct Need {
     pub intent: Intent,
     /// A range around it, as much of which is granted too as nobody else holds.
     pub wish: KeyRange,
+    /// No program has asked for it, so it is never taken from a silent node. The whole request is declined instead:
+    /// it is answered with no grant.
+    pub is_optional: Since<17, bool>,
 }
 
 impl Need {

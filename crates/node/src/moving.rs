@@ -19,7 +19,7 @@ use tracing::debug;
 use crate::Result;
 use crate::fs::File;
 use crate::state::Core;
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Step, Txn, Urgency};
 
 const SPANS_AT_ONCE: usize = 32;
 
@@ -65,7 +65,7 @@ fn locked_span(txn: &mut Txn, key: &Key) -> Step<Span> {
 }
 
 async fn move_span(core: &Core, key: &Key, disk: usize) -> Result<()> {
-    let span = core.transact(Effect::Reads, |txn| locked_span(txn, key)).await?;
+    let span = core.transact_as(Urgency::Chore, Effect::Reads, |txn| locked_span(txn, key)).await?;
     let numbered = span.0.into_iter().zip(key.as_span()?.saturating_mul(SPAN_SECTORS)..=u64::MAX);
     let sectors = numbered.filter_map(|(ptr, number)| Some(FileSector { ino: key.ino, number, ptr: ptr? }));
     let sectors = Vec::from_iter(sectors.filter(|sector| sector.ptr.addr.disk() == disk));
@@ -93,8 +93,8 @@ async fn move_span(core: &Core, key: &Key, disk: usize) -> Result<()> {
             core.env.sleep(core.settings.heartbeat).await;
         }
         // Apart, since a chore that lacked space would be lent the reserve.
-        core.transact(Effect::Adds, |txn| txn.reserve_sectors(read.len() as u64)).await?;
-        if core.transact(Effect::Tidies, rewrite).await? {
+        core.transact_as(Urgency::Chore, Effect::Adds, |txn| txn.reserve_sectors(read.len() as u64)).await?;
+        if core.transact_as(Urgency::Chore, Effect::Tidies, rewrite).await? {
             core.env.marks().add(Mark::BytesMoved, bytes);
             break;
         }

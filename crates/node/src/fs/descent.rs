@@ -17,7 +17,7 @@ use shoal_format::{Ino, Kind};
 
 use super::File;
 use crate::state::{Core, State};
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Step, Txn, Urgency};
 
 /// So many directories must have come as we expected.
 const STEPS: u32 = 4;
@@ -94,7 +94,7 @@ impl State {
 
 impl Core {
     async fn fetch_with_children(&self, dir: Ino) {
-        let fetch = |dir| self.transact(Effect::Reads, move |txn| fetch(txn, dir));
+        let fetch = |dir| self.transact_as(Urgency::Guess, Effect::Reads, move |txn| fetch(txn, dir));
         join_all(fetch(dir).await.unwrap_or_default().into_iter().map(fetch)).await;
     }
 }

@@ -21,7 +21,7 @@ use super::names::{entry, vacancy};
 use super::paths::names_in;
 use crate::Node;
 use crate::state::{Core, State};
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Step, Txn, Urgency};
 
 /// How far ahead of a program's lookups we go. We ask for half of that at a time.
 const AHEAD: usize = 128;
@@ -79,7 +79,9 @@ impl State {
         self.env.marks().add(Mark::NamesForeseen, names.len() as u64);
         self.env.detach(Lane::Prompt, async move {
             let Some(core) = core.upgrade() else { return };
-            let calls = names.iter().map(|name| core.transact(Effect::Reads, |txn| fetch(txn, dir, name)));
+            let calls = names
+                .iter()
+                .map(|name| core.transact_as(Urgency::Guess, Effect::Reads, |txn| fetch(txn, dir, name)));
             let calls = Vec::from_iter(calls);
             core.side_by_side(calls).await
         });
@@ -123,7 +125,10 @@ impl Node {
             for name in names {
                 dir = self.step(dir, name, true).await.ok()?;
             }
-            self.core.transact(Effect::Reads, |txn| vacancy(txn, dir, name).map(drop)).await.ok()
+            self.core
+                .transact_as(Urgency::Guess, Effect::Reads, |txn| vacancy(txn, dir, name).map(drop))
+                .await
+                .ok()
         };
         let calls = Vec::from_iter(paths.into_iter().map(prepare));
         self.core.env.marks().add(Mark::NamesForeseen, calls.len() as u64);

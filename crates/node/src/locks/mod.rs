@@ -301,6 +301,7 @@ impl State {
                 range: name.only(),
                 intent: Intent::Write,
                 wish: name.only(),
+                is_optional: shoal_format::release::Since(true),
             }));
         }
     }

@@ -48,7 +48,7 @@ impl Wishes {
             _ if self.step_to(key.ino, now) => range::group(key.ino),
             _ => range::whole(key.ino),
         };
-        Need { range, intent, wish }
+        Need { range, intent, wish, is_optional: Default::default() }
     }
 
     /// Notes a name that we are changing under a lock of its own.

@@ -41,6 +41,16 @@ pub enum Effect {
     Adds,
 }
 
+/// Why an operation wants its locks. Only a program's own call takes one from a silent node, which may lose its work by that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Need,
+    /// It fails with [`Error::Retry`](crate::Error::Retry) instead.
+    Guess,
+    /// It waits until that node is back or closed, and keeps no lock meanwhile.
+    Chore,
+}
+
 /// A change to the node's own state that goes with a transaction's success.
 pub type Sequel = fn(&mut State, Ino);
 

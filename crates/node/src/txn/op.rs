@@ -16,12 +16,13 @@ use shoal_env::Instant;
 use shoal_format::cold::Chunk;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Need};
+use shoal_format::release::Since;
 use shoal_format::status::FileSector;
 use shoal_format::wire::Reply;
 use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
 use shoal_tree::Reach;
 
-use super::{Effect, Miss, Step, Stop, Txn};
+use super::{Effect, Miss, Step, Stop, Txn, Urgency};
 use crate::fill::Fill;
 use crate::link::Answer;
 use crate::locks::{OpId, Pins, Untold};
@@ -33,6 +34,8 @@ use crate::{Error, Result};
 
 /// More than an ordinary operation needs.
 const UNBROKEN_FILLS: u32 = 8;
+/// After so many requests for one inode's locks, optional ones are taken to have been declined.
+const OPTIONAL_TRIES: u32 = 3;
 
 /// What an operation keeps from one run to the next.
 pub struct Op<'a> {
@@ -45,6 +48,7 @@ pub struct Op<'a> {
     passes_queue: bool,
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
+    urgency: Urgency,
     pub sectors: Vec<(Ptr, Bytes)>,
     /// A failure counts only if the next run still needs the chunk: its file may have been staged, and the object pruned.
     pub chunks: BTreeMap<Chunk, Result<Bytes>>,
@@ -85,6 +89,8 @@ enum Wait {
     GrantOrPages(Answer, Ino),
     /// Likewise for a read of pages, or what that waits for, until this file has a turn.
     GrantOrTurn(Answer, Ino),
+    /// For a silent node, whose lock we may not take.
+    Silence,
     Fill(Box<Fill>),
     Sector(FileSector),
     Chunks(Vec<Chunk>),
@@ -113,7 +119,7 @@ impl Core {
         effect: Effect,
         body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> impl Future<Output = Result<T>> {
-        self.run_op(pages_of, &[], effect, body)
+        self.run_op(Urgency::Need, pages_of, &[], effect, body)
     }
 
     /// For the first of `keys`, when the others come next. They are sorted, and either inodes of one group or names in
@@ -124,18 +130,29 @@ impl Core {
         effect: Effect,
         body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> impl Future<Output = Result<T>> {
-        self.run_op(None, keys, effect, body)
+        self.run_op(Urgency::Need, None, keys, effect, body)
+    }
+
+    /// For work that no program is waiting for.
+    pub fn transact_as<T>(
+        &self,
+        urgency: Urgency,
+        effect: Effect,
+        body: impl FnMut(&mut Txn) -> Step<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.run_op(urgency, None, &[], effect, body)
     }
 
     async fn run_op<T>(
         &self,
+        urgency: Urgency,
         pages_of: Option<Ino>,
         among: &[Key],
         effect: Effect,
         mut body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> Result<T> {
         let mut op = Op::new(self, pages_of);
-        op.among = among;
+        (op.among, op.urgency) = (among, urgency);
         let mut chores_turn = None;
         let (output, untold, watched) = loop {
             let (wait, outboxes) = {
@@ -214,6 +231,7 @@ impl<'a> Op<'a> {
             pages_of,
             passes_queue: false,
             among: &[],
+            urgency: Urgency::Need,
             sectors: Vec::new(),
             chunks: BTreeMap::new(),
             damaged: None,
@@ -248,6 +266,13 @@ impl<'a> Op<'a> {
             _ => None,
         };
         let wait = match miss {
+            Miss::Locks(wanted)
+                if self.urgency != Urgency::Need
+                    && self.waited.get(&wanted[0].0.start.ino) >= Some(&OPTIONAL_TRIES) =>
+            {
+                self.waited.clear();
+                Wait::Silence
+            }
             Miss::Locks(mut wanted) => {
                 let rank = rank_of(&wanted[0].0);
                 let waited = *self.waited.entry(rank.0).and_modify(|times| *times += 1).or_insert(1);
@@ -264,11 +289,16 @@ impl<'a> Op<'a> {
                 let now = state.env.now();
                 let is_among = self.among.first() == Some(&wanted[0].0.start);
                 let need = |(range, intent): (KeyRange, _)| match self.among {
-                    keys @ [first, ..] if *first == range.start => Need { range, intent, wish: span(keys) },
+                    keys @ [first, ..] if *first == range.start => {
+                        Need { range, intent, wish: span(keys), is_optional: Default::default() }
+                    }
                     _ => state.locks.need(range, intent, now),
                 };
                 let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
-                if !is_among {
+                if self.urgency != Urgency::Need {
+                    needs.iter_mut().for_each(|need| need.is_optional = Since(true));
+                }
+                if !is_among && waited <= OPTIONAL_TRIES {
                     state.add_guesses(&mut needs, now);
                 }
                 Wait::Grant(match &needs[..] {
@@ -364,6 +394,11 @@ impl<'a> Op<'a> {
             }
             Wait::GrantOrTurn(answer, ino) => {
                 self.granted_or(answer, |state| state.has_turn_to_read(ino)).await
+            }
+            Wait::Silence if self.urgency == Urgency::Guess => Err(Error::Retry),
+            Wait::Silence => {
+                core.env.sleep(core.settings.heartbeat).await;
+                Ok(())
             }
             Wait::Fill(fill) => {
                 // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for

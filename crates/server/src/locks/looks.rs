@@ -37,7 +37,12 @@ impl Locks {
                 // Somebody who only passes through a directory should not be in the way of those who add to it.
                 let wish =
                     if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
-                let need = Need { range: range::body(ino), intent: Intent::Pass, wish };
+                let need = Need {
+                    range: range::body(ino),
+                    intent: Intent::Pass,
+                    wish,
+                    is_optional: Default::default(),
+                };
                 Some((range::body(ino), self.offer(holder, id, need)?))
             },
         );

@@ -334,6 +334,12 @@ impl Locks {
                 Action::Grant { to, id, serial, ranges } => {
                     self.send_grant(state, to, id, serial, ranges, None)
                 }
+                Action::Decline { to, id, first } => {
+                    match state.connection(to).ok().and_then(|it| it.looks.remove(&(id, first))) {
+                        Some(looked) => _ = looked.send(None),
+                        None => state.send(to, ToNode::Reply { id, reply: shoal_format::wire::Reply::Busy }),
+                    }
+                }
                 Action::Recall { from, recall } => {
                     self.env.mark(Mark::LockRecalled);
                     state.send(from, ToNode::Recall(recall));

@@ -42,7 +42,12 @@ impl Watched {
 
     fn acquire(&mut self, holder: Holder, keys: KeyRange, intent: Intent) {
         self.call(|table| {
-            table.acquire(holder, 0, vec![Need { wish: keys.clone(), range: keys, intent }], START)
+            table.acquire(
+                holder,
+                0,
+                vec![Need { wish: keys.clone(), range: keys, intent, is_optional: Default::default() }],
+                START,
+            )
         });
     }
 
@@ -219,14 +224,14 @@ proptest! {
         for (who, what, a, b, intent) in moves {
             let (peer, keys) = (&mut peers[who], key(a.min(b))..key(a.max(b) + 1));
             let intent = [Intent::Read, Intent::Write, Intent::Pass, Intent::Stamp][intent];
-            let body = Need { range: range::body(DIR), intent, wish: range::body(DIR) };
+            let body = Need { range: range::body(DIR), intent, wish: range::body(DIR), is_optional: Default::default() };
             let intent = if matches!(intent, Intent::Read | Intent::Pass) { Intent::Read } else { Intent::Write };
-            let one = |at, wish| Need { range: key(at)..key(at + 1), intent, wish };
+            let one = |at, wish| Need { range: key(at)..key(at + 1), intent, wish, is_optional: Default::default() };
             let requests = match what {
                 0 | 1 => vec![vec![body]],
                 2 => vec![vec![body, one(a, keys.clone())]],
                 3 => vec![vec![one(a, names())]],
-                4 => vec![vec![Need { range: keys.clone(), intent, wish: names() }]],
+                4 => vec![vec![Need { range: keys.clone(), intent, wish: names(), is_optional: Default::default() }]],
                 5 => (a.min(b)..a.max(b)).map(|at| vec![one(at, key(at)..key(at + 1))]).collect(),
                 _ => Vec::new(),
             };

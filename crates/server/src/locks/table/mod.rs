@@ -6,6 +6,7 @@
 //! - Of two requests that overlap, the earlier is granted first. But opening a file doesn't wait
 //!   behind a deletion, which may itself wait for a close for ever; and nobody waits behind
 //!   a request that is *stuck* on a silent node, or one death would stall all who pass that way.
+//! - Only a program's own need is ever stuck. A request with an optional one is declined instead.
 //! - A call takes about [`STEPS`] at most, and one more piece of work, which may grow with the number of
 //!   holders but not with that of locks or requests. A grant also replaces what its own holder had there.
 //!
@@ -60,6 +61,12 @@ pub enum Action {
     Recall {
         from: Holder,
         recall: Recall,
+    },
+    /// The request, whose first need begins at `first`, will get no grant.
+    Decline {
+        to: Holder,
+        id: u64,
+        first: Key,
     },
     /// A joint lock on this directory is being taken from a silent node.
     StampTaken(Ino),
@@ -245,6 +252,8 @@ impl Table {
         self.note_crowd(&request);
         if self.recovering {
             self.queue.push(request);
+        } else if self.must_decline(&request) {
+            self.decline(request);
         } else {
             let is_stuck = self.is_stuck(&request);
             match self.obstacle(self.queue.places().end, &request, is_stuck) {
@@ -285,7 +294,8 @@ impl Table {
     fn examine(&mut self, place: Place) {
         let Some(request) = self.queue.get(place) else { return };
         let is_live = self.holds.is_live(request.holder);
-        if is_live {
+        let is_declined = self.must_decline(request);
+        if is_live && !is_declined {
             if self.recovering {
                 return;
             }
@@ -295,8 +305,10 @@ impl Table {
             }
         }
         let (request, followers) = self.queue.remove(place);
-        if is_live {
-            self.grant(request);
+        match (is_live, is_declined) {
+            (true, true) => self.decline(request),
+            (true, false) => self.grant(request),
+            (false, _) => {}
         }
         self.chores.wake(followers);
     }
@@ -313,6 +325,18 @@ impl Table {
 
     fn is_stuck(&self, request: &Request) -> bool {
         !self.silent.is_empty() && self.blockers(request).any(|asked| self.silent.contains(&asked.holder))
+    }
+
+    fn must_decline(&self, request: &Request) -> bool {
+        let is_silent = |holder| self.silent.contains(&holder) || self.forfeits.is_taking_from(holder);
+        request.needs.iter().any(|need| need.is_optional.0)
+            && self
+                .blockers(request)
+                .any(|asked| request.needs[asked.need].is_optional.0 && is_silent(asked.holder))
+    }
+
+    fn decline(&mut self, Request { holder, id, needs, .. }: Request) {
+        self.actions.push(Action::Decline { to: holder, id, first: needs[0].range.start.clone() });
     }
 
     fn obstacle(&self, place: Place, request: &Request, is_stuck: bool) -> Option<Obstacle> {

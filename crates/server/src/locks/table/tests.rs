@@ -19,11 +19,16 @@ fn enter(locks: &mut Table, held: &[(KeyRange, Mode)]) -> Option<Holder> {
 }
 
 fn name(name: &str, intent: Intent) -> Vec<Need> {
-    vec![Need { range: Key::entry(DIR, name.as_bytes()).only(), intent, wish: range::kind(DIR, Kind::Entry) }]
+    vec![Need {
+        range: Key::entry(DIR, name.as_bytes()).only(),
+        intent,
+        wish: range::kind(DIR, Kind::Entry),
+        is_optional: Default::default(),
+    }]
 }
 
 fn body(intent: Intent) -> Vec<Need> {
-    vec![Need { range: range::body(DIR), intent, wish: range::body(DIR) }]
+    vec![Need { range: range::body(DIR), intent, wish: range::body(DIR), is_optional: Default::default() }]
 }
 
 fn release(locks: &mut Table, holder: Holder, range: KeyRange, seen: u64) {
@@ -38,6 +43,7 @@ fn said(locks: &mut Table, holders: &[Holder]) -> Vec<String> {
         Action::Recall { from, .. } => format!("recall {}", number(from)),
         Action::StampTaken(_) => "stamp taken".to_owned(),
         Action::BecameBusy => "busy".to_owned(),
+        Action::Decline { .. } => "declined".to_owned(),
     };
     locks.take_actions().into_iter().map(words).collect()
 }
@@ -65,14 +71,24 @@ fn many_locks_of_one_holder_take_one_recall() {
     let (mut locks, all @ [a, b]) = table();
     for id in 0..100 {
         let range = Key::entry(DIR, id.to_string().as_bytes()).only();
-        locks.acquire(a, id, vec![Need { wish: range.clone(), range, intent: Intent::Write }], START);
+        locks.acquire(
+            a,
+            id,
+            vec![Need { wish: range.clone(), range, intent: Intent::Write, is_optional: Default::default() }],
+            START,
+        );
     }
     assert_eq!(said(&mut locks, &all).len(), 100);
     let names = range::kind(DIR, Kind::Entry);
     locks.acquire(
         b,
         1,
-        vec![Need { range: names.clone(), intent: Intent::Write, wish: names.clone() }],
+        vec![Need {
+            range: names.clone(),
+            intent: Intent::Write,
+            wish: names.clone(),
+            is_optional: Default::default(),
+        }],
         START,
     );
     assert_eq!(said(&mut locks, &all), ["recall 0"]);

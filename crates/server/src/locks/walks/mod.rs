@@ -86,7 +86,7 @@ impl Locks {
 }
 
 fn exactly(range: KeyRange, intent: Intent) -> Need {
-    Need { wish: range.clone(), range, intent }
+    Need { wish: range.clone(), range, intent, is_optional: Default::default() }
 }
 
 impl Walker<'_> {
@@ -126,7 +126,7 @@ impl Walker<'_> {
         }
         // A deletion needs to know that the file is open nowhere. A directory's names are other nodes' business.
         let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
-        let need = Need { range: range::body(ino), intent, wish };
+        let need = Need { range: range::body(ino), intent, wish, is_optional: Default::default() };
         let (_, mode) = self.acquire([need]).await?;
         // Many paths lead to a directory, so its leaf is worth having here.
         if mode.is_some()
