@@ -63,7 +63,7 @@ impl Check {
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report, reads_data)?) };
         ensure!(report.is_clean(), "the volume is damaged");
-        printed
+        printed.map_err(|error| Exit::with(Exit::USAGE, error.context("can't write the report")))
     }
 }
 

@@ -283,7 +283,7 @@ fn main() -> ExitCode {
     }) else {
         return ExitCode::SUCCESS;
     };
-    // Whoever was reading our output has seen enough. Any other broken pipe is a failure.
+    // Whoever was reading a listing has seen enough. Any other broken pipe is a failure.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
         && is_output_closed()
     {
@@ -328,7 +328,11 @@ fn print_json(value: &impl serde::Serialize) -> Result<()> {
     print(&(serde_json::to_string(value)? + "\n"))
 }
 
-/// Unlike `print!`, doesn't panic on a closed pipe.
+/// If the reader has gone the text is dropped, so that the command finishes its work and exits by how that went.
+/// Only a listing may stop there, and so writes to standard output itself.
 fn print(text: &str) -> Result<()> {
-    Ok(io::Write::write_all(&mut io::stdout(), text.as_bytes())?)
+    match io::Write::write_all(&mut io::stdout(), text.as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
+    }
 }

@@ -7,7 +7,7 @@ mod rates;
 mod screen;
 
 use std::collections::VecDeque;
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
@@ -19,8 +19,8 @@ use shoal_format::status::Status;
 
 use self::rates::Rates;
 use self::screen::View;
+use crate::Exit;
 use crate::status::Target;
-use crate::{Exit, print_json};
 
 /// Nodes commit about once a second, so the rates on the screen are taken over a few seconds.
 const SMOOTHING_S: f64 = 3.0;
@@ -75,9 +75,8 @@ impl Top {
         if self.json {
             for status in answers.iter().take(self.count.unwrap_or(usize::MAX)) {
                 let status = status?;
-                print_json(
-                    &serde_json::json!({ "rates": Rates::between(&last, &status), "status": status }),
-                )?;
+                let line = serde_json::json!({ "rates": Rates::between(&last, &status), "status": status });
+                writeln!(io::stdout(), "{line}")?;
                 last = status;
             }
             return Ok(());
