@@ -143,7 +143,7 @@ impl Backlog {
             pressure: self.pressure(&published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes() + budget.idle())
-                .saturating_sub(reserve + budget.owed() + budget.sizes.stranded),
+                .saturating_sub(reserve + budget.owed() + budget.sizes.stranded + budget.sizes.to_move),
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),

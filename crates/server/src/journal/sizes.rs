@@ -43,6 +43,8 @@ pub struct Sizes {
     pub free: u64,
     /// The free space of a disk that is leaving. Only the allocator knows that, and takes it out of `free`.
     pub stranded: u64,
+    /// The rest of that disk, for which room is kept on the others.
+    pub to_move: u64,
     pub members: u64,
     /// There are runs, or changes that wait in a middle level.
     pub can_merge: bool,
@@ -200,6 +202,7 @@ impl Scales {
             volume: accounts.extent.bytes(),
             free: accounts.free_bytes(),
             stranded: 0,
+            to_move: 0,
             members,
             can_merge: !catalog.runs.is_empty() || self.has_spared_leaves,
             can_compact: self.can_compact,

@@ -87,7 +87,8 @@ impl Budget {
     /// What can be taken for `need`, and leave enough for all that gives space back to it.
     pub fn spare(&self, need: Need) -> u64 {
         let owed = match need {
-            Need::Data | Need::Log | Need::Helping => self.owed(),
+            // What is freed on a leaving disk can't repay the reserve. The room that was kept for it does.
+            Need::Data | Need::Log | Need::Helping => self.owed() + self.sizes.to_move,
             Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
             Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
             Need::Merging => self.owed_to_checkpoints(),
@@ -135,7 +136,7 @@ impl Budget {
 
     /// Whether it would not be short, once the runs are merged and the helping servers have given back what is `lent`.
     pub fn is_room_coming(&self, lent: u64) -> bool {
-        let lasting = self.sizes.index.min(self.reserve() / 2);
+        let lasting = self.sizes.index.min(self.reserve() / 2) + self.sizes.to_move;
         self.sizes.free + self.idle() + lent > self.reserve() + self.reserve() / 2 + lasting
     }
 

@@ -19,10 +19,10 @@ impl Allocator {
         self.state.lock().pool.shunned()
     }
 
-    /// Its space leaves the budget as the record is queued, which is before we observe that.
-    pub(super) fn has_leaving_disk_on_the_books(&self) -> bool {
+    /// The size of that disk. Its space leaves the budget as the record is queued, which is before we observe that.
+    pub(super) fn leaving_bytes(&self) -> u64 {
         let space = self.leaving().map(Extent::whole_disk);
-        space.is_some_and(|space| self.journal.ahead(|accounts| accounts.extent.overlaps(space)).0)
+        space.map_or(0, |space| self.journal.ahead(|accounts| accounts.extent.bytes_within(space)).0)
     }
 
     /// So much of this disk is free, and counts for nobody.
@@ -90,6 +90,7 @@ async fn withdraw_if_free(settler: &Settler, loan: &Arc<Loan>, root: Ptr, whole:
     if allocator.journal.append(Record::Removal(Step::Emptied(whole.start.disk()))).await.is_err() {
         allocator.deposit(whole);
     }
+    allocator.fit_reserve();
     Ok(())
 }
 

@@ -164,10 +164,10 @@ impl Allocator {
 
     pub fn budget(&self) -> Budget {
         let mut sizes = self.journal.sizes();
-        let State { compacted, mut stranded, .. } = *self.state.lock();
-        if stranded > 0 && !self.has_leaving_disk_on_the_books() {
-            stranded = 0;
-        }
+        let State { compacted, stranded, .. } = *self.state.lock();
+        let leaving = self.leaving_bytes();
+        let stranded = stranded.min(leaving);
+        sizes.to_move = leaving - stranded;
         (sizes.free, sizes.stranded) = (sizes.free.saturating_sub(stranded), stranded);
         let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
         let can_compact =
@@ -287,10 +287,14 @@ impl Allocator {
 
     /// Takes in a new disk's space. A settlement then spills what is too much.
     pub fn deposit(&self, space: Extent) {
-        let reserve = self.budget().reserve().min(self.target / 4);
-        let pool = &mut self.state.lock().pool;
-        pool.reserve = reserve;
-        pool.insert(space);
+        self.state.lock().pool.insert(space);
+        self.fit_reserve();
+    }
+
+    /// For a volume that has grown or shrunk.
+    fn fit_reserve(&self) {
+        let reserve = self.budget().reserve_at_hand;
+        self.state.lock().pool.reserve = reserve;
     }
 
     /// Whether much may be resting on purpose, however fast settlements are.

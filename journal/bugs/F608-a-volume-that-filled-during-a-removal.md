@@ -1,0 +1,11 @@
+# F608: a volume that filled during a removal couldn't delete
+
+**How it showed.** It was found by an independent test of adding and removing disks. Deleting failed with `ENOSPC`, and so did stores to a mapped file without holes.
+
+**Cause.** Both borrow from the reserve, and repay it with what they free. What they freed was on the leaving disk, which gives no space.
+
+**Fix.** What is still on the leaving disk counts against files. So they get just the room that the volume will have afterwards, and each byte that is freed there releases one elsewhere. Deleting and merging may use the room that is kept, since an earlier release may have let writers take it.
+
+**Test.** The trials `full-volume-cant-delete-during-a-removal` and `stores-lost-on-a-full-volume-during-a-removal`.
+
+**Cost.** `df` drops by the whole disk as its removal begins.
