@@ -152,7 +152,9 @@ pub async fn check_snapshot(
     progress: &Progress,
 ) -> Result<Report> {
     let (state, _) = read_image(&volume, snapshot).await?;
-    volume.reach(state.accounts.extent.iter().last().map_or(0, |last| last.start.disk())).await?;
+    // A removed disk is listed, and has no space.
+    let booked = state.accounts.extent.iter().map(|space| space.start.disk());
+    volume.reach(booked.chain(state.disks.keys().copied()).max().unwrap_or(0)).await?;
     let mut problems = Problems::new(limits.listed);
     state::check_books(&volume, &state, &mut problems);
     check_state(Subject::new(env, &volume, state, limits, progress), problems).await

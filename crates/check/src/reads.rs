@@ -15,6 +15,7 @@ use shoal_env::{Env, Lane};
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::page::Page;
 use shoal_format::parity::{self, Condition};
+use shoal_format::superblock::Signpost;
 use shoal_format::{Malformed, Ptr, block, outlines};
 
 /// The blocks of one batch take about this much of the disk.
@@ -135,11 +136,11 @@ impl Device for Dealt {
         self.env.start(Lane::PromptOn(self.place), async move { device.open(access).await }).await
     }
 
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
         Some(Arc::new(Dealt {
             env: self.env.clone(),
             place: self.place + 1,
-            device: self.device.neighbour(address)?,
+            device: self.device.neighbour(signpost)?,
         }))
     }
 }

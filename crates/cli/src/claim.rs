@@ -15,7 +15,7 @@ use crate::{Exit, print};
 #[command(after_help = "The claims:
   latest      The disk has moved, or witnesses are lost. Refused if one that is present has seen more
   restore     The disks are a backup, or a copy that is to take the volume's place. All that came after is given up,
-              and running nodes are shut out
+              and running nodes are shut out. With --copy NAME they are a backup of that copy, and replace only it
   copy NAME   The disks are a copy, to be used beside the volume by processes that are given --copy NAME
 
 Start the stores and one server first, and name every disk of a copy or a backup. A claim that was interrupted must be given again.")]
@@ -48,14 +48,16 @@ pub fn parse(words: &[String], without: Vec<String>) -> Result<witness::Claim> {
 impl Claim {
     pub fn run(self) -> Result<()> {
         let claim = parse(&self.words, self.without)?;
-        let (env, devices) = self.reach.config()?.connect(Threads::NODE)?;
+        let config = self.reach.config()?;
+        let (env, devices) = config.connect(Threads::NODE)?;
         let waiting = Bar::spinner("Waiting for the witnesses");
-        block_on(shoal_disk::witness::claim(&env, &devices, &claim))?;
+        block_on(shoal_disk::witness::claim(&env, &devices, &claim, config.copy.as_deref()))?;
         drop(waiting);
+        let subject = if config.copy.is_some() { "copy" } else { "volume" };
         print(&match claim.kind {
-            ClaimKind::Latest => "The volume is open.\n".into(),
+            ClaimKind::Latest => format!("The {subject} is open.\n"),
             ClaimKind::Restore => {
-                "The volume is open, as these disks have it. Mount it again on every node.\n".into()
+                format!("The {subject} is open, as these disks have it. Mount it again on every node.\n")
             }
             ClaimKind::Copy(Fork { name, .. }) => {
                 format!("The copy is open, to processes with --copy {name}.\n")

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use futures::executor::block_on;
 use shoal_cluster::Bar;
@@ -76,6 +76,11 @@ impl Keys {
             Self::Revoke { name, .. } => {
                 let revoking = shoal_node::revoke_key(&env, &devices, &name, PATIENCE_TO_REVOKE);
                 Bar::during("Telling the stores", || block_on(revoking))?;
+                ensure!(
+                    !config.stores.iter().any(|store| shoal_disk::is_rbd(store)),
+                    "{name} is revoked, but Ceph still lets that machine use the image. Take its Ceph user away \
+                     (ceph auth rm client.USER), and end its connections (ceph osd blocklist add ADDRESS:0/0 315360000)"
+                );
                 print(&format!("{name} is revoked\n"))
             }
             Self::List { json, .. } => {

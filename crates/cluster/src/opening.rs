@@ -64,8 +64,11 @@ impl<'a> Opening<'a> {
             return Ok(());
         }
         let has_added_disk = block_on(async {
-            let founders = Labelled::open_all(&self.devices).await?;
-            let last = &founders[self.first.label.disks - 1];
+            let all = Labelled::open_all(&self.devices).await?;
+            let inside = all.iter().enumerate().take_while(|(index, it)| {
+                it.label.index == *index && (it.label.is_founder() || it.is_removed())
+            });
+            let (_, last) = inside.last().expect("the first disk is a founder");
             read_signpost(&*last.disk, &last.label).await
         })?;
         ensure!(
@@ -94,7 +97,9 @@ impl<'a> Opening<'a> {
     /// All of `up`'s own witnesses are running, so any of its names that is absent is lost.
     fn give(&self, mut claim: Claim) -> Result<()> {
         claim.without.extend(WITNESSES.map(String::from));
-        block_on(shoal_disk::witness::claim(&self.env, &self.devices, &claim)).map_err(|why| for_up(&why))
+        let copy = self.cluster.access.copy.as_deref();
+        block_on(shoal_disk::witness::claim(&self.env, &self.devices, &claim, copy))
+            .map_err(|why| for_up(&why))
     }
 
     /// For when the servers have been started.

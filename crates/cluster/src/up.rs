@@ -211,7 +211,7 @@ impl Cluster {
         }
         let outside = if stores > 0 || names_its_own { outside } else { plan.outside.clone() };
         let copy = match kind {
-            Some(ClaimKind::Restore) => None,
+            Some(ClaimKind::Restore) => plan.copy.clone(),
             Some(ClaimKind::Copy(copy)) => Some(copy.name.clone()),
             _ => plan.copy.clone().or(old.manifest.copy.clone()),
         };

@@ -1,11 +1,11 @@
 //! Chooses a back end by a disk's address: `HOST:PORT` is a store, and `rbd:POOL/IMAGE` an image in Ceph.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use shoal_env::Env;
+use shoal_format::superblock::Signpost;
 use shoal_format::witness::why_other_line;
 
 use crate::{Access, Device, Disk, Error, Result, nbd, rbd};
@@ -60,17 +60,23 @@ impl Device for OfLine {
         self.device.open_as_witness().await
     }
 
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        self.device.neighbour(address)
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
+        self.device.neighbour(signpost)
     }
 }
 
-/// The devices that one device has led to, kept for what they have seen.
+/// The devices that one device has led to, kept for what they have seen. Each is for one disk, since an address may come to
+/// serve another.
 #[derive(Default)]
-pub(crate) struct Neighbours(Mutex<BTreeMap<String, Arc<dyn Device>>>);
+pub(crate) struct Neighbours(Mutex<Vec<(Signpost, Arc<dyn Device>)>>);
 
 impl Neighbours {
-    pub fn at(&self, env: &Env, address: &str) -> Arc<dyn Device> {
-        self.0.lock().entry(address.into()).or_insert_with(|| device(env, address)).clone()
+    pub fn at(&self, env: &Env, signpost: &Signpost) -> Arc<dyn Device> {
+        let known = &mut *self.0.lock();
+        let place = known.iter().position(|(other, _)| other == signpost).unwrap_or_else(|| {
+            known.push((signpost.clone(), device(env, &signpost.address)));
+            known.len() - 1
+        });
+        known[place].1.clone()
     }
 }

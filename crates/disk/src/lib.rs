@@ -25,10 +25,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
-use shoal_format::superblock::Label;
+use shoal_format::superblock::{Label, Signpost};
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 
+pub use added::is_same;
 pub use address::{device, devices, is_rbd, of_line};
 pub use cache::Caching;
 pub use error::{Error, Result};
@@ -71,8 +72,8 @@ pub trait Device: Send + Sync {
         self.open(Access::Observer).await
     }
 
-    /// The device at another address, if there is a way to one.
-    fn neighbour(&self, _address: &str) -> Option<Arc<dyn Device>> {
+    /// The device that a signpost leads to, if there is a way to one.
+    fn neighbour(&self, _: &Signpost) -> Option<Arc<dyn Device>> {
         None
     }
 }
@@ -182,6 +183,11 @@ pub trait Disk: Send + Sync {
     /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given it before the first is.
     async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
         Err(Error::Failed { disk: self.name().into(), why: "it takes no claims".into() })
+    }
+
+    /// For a further disk that a claim has replaced: nobody may use it until it is restored in turn.
+    async fn close(&self) -> Result<()> {
+        Ok(())
     }
 
     /// Waits while the store takes this process's connections, and yet its data doesn't get through, as with a wrong MTU.

@@ -86,7 +86,11 @@ pub async fn recover_from(volume: &Volume, head_start: Option<HeadStart>) -> Res
 /// Fails if a disk is old, as recovery would, but reads little, and may run beside a leader. It is for a server
 /// that has yet to take the lead, which changes the disks' records of who leads.
 pub async fn refuse_old_disks(observer: &Volume) -> Result<()> {
-    let volume = &observer.reopen(Access::Observer, 0).await?;
+    refuse_old_among(&observer.reopen(Access::Observer, 0).await?).await
+}
+
+/// The same, through handles that the caller has opened.
+pub(crate) async fn refuse_old_among(volume: &Volume) -> Result<()> {
     let mut pos = Notes::verified(volume).await?.journal();
     if volume.disks().count() == 1 {
         return Ok(());

@@ -256,7 +256,7 @@ impl Volume {
     }
 
     /// The device that was named for this disk, if one was.
-    pub fn named(&self, label: &Label) -> Option<&Arc<dyn Device>> {
+    pub fn named(&self, label: &Label) -> Option<Arc<dyn Device>> {
         self.0.origin.as_ref()?.0.device_for(label)
     }
 

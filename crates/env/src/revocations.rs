@@ -44,6 +44,10 @@ impl Revocations {
         self.keys.lock().iter().copied().collect()
     }
 
+    pub fn count(&self) -> usize {
+        self.count.load(SeqCst)
+    }
+
     pub async fn until_more_than(&self, count: usize) {
         self.grown.when(|| self.count.load(SeqCst) > count).await;
     }

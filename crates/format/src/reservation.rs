@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
 use crate::machine_keys::KeyId;
-use crate::release::Release;
+use crate::release::{Release, Since};
 use crate::witness::{Claim, Fork, Report, RollCall};
 use crate::{Incarnation, Term, VolumeId};
 
@@ -113,6 +113,8 @@ pub struct Welcome {
     pub progress: Progress,
     pub copy: Option<Fork>,
     pub release: Release,
+    /// The store's `--copy`.
+    pub declared_copy: Since<17, Option<String>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -140,6 +142,12 @@ pub enum Unwelcome {
     Closed,
     #[error("this machine's key has been revoked; `shoal keys issue` makes another")]
     Revoked,
+    /// This one passes too. Since protocol 17.
+    #[error(
+        "it was started with --copy, and serves nobody before `shoal claim copy`. If the disk is the volume's own, \
+         start its store without --copy"
+    )]
+    UnclaimedCopy,
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.
@@ -180,6 +188,8 @@ pub enum Control {
     MayBecomeCopy(String),
     /// From the leader: refuse these keys for good.
     Revoke(Vec<KeyId>),
+    /// For a further disk that a claim has replaced. Since protocol 17.
+    Close,
 }
 
 /// The reply to a [`Control`], and to a flush.

@@ -2,6 +2,7 @@
 //!
 //! A revocation takes effect before it is recorded, since the journal may be waiting for a store that is down. Every store
 //! keeps the whole list, and answers with it. So any one that has heard will tell the next leader, which tells the rest.
+//! Witnesses keep the list too, so it outlasts a restore.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -50,7 +51,8 @@ impl KeyKeeper {
     /// Keeps this process, the stores and the journal agreed on what is revoked.
     pub async fn run(self: Arc<Self>) -> Result<()> {
         let revocations = self.env.revocations();
-        if !self.published.read().state.features.has(KEYS) {
+        // The journal may be a backup's, and so can't tell that nothing is revoked.
+        if !self.env.has_keys() {
             revocations.until_more_than(0).await;
         }
         let disks = || Vec::from_iter(self.volume.labels().copied());
@@ -87,7 +89,8 @@ impl KeyKeeper {
                 let name = path_text(key.as_bytes());
                 let unknown = || Refusal(format!("no key is called {name}; `shoal keys list` shows them"));
                 let id = listed.or(key.parse().ok()).ok_or_else(unknown).map_err(refuse)?;
-                if !self.env.revocations().has(Some(id)) {
+                let was_revoked = self.env.revocations().has(Some(id));
+                if !was_revoked {
                     if let Some(user) = self.indispensable_user(id, asker).await {
                         return Err(refuse(Refusal(format!(
                             "{user} uses the key {name}; give it another first"
@@ -95,8 +98,28 @@ impl KeyKeeper {
                     }
                     warn!(event = "key_revoked", key = name, "revoking a key");
                 }
-                self.revoke(id).await
+                self.revoke(id).await?;
+                if listed.is_some() && self.may_have_unlisted_key(was_revoked).await? {
+                    return Err(refuse(Refusal(format!(
+                        "the key {id} is revoked, but {name} may have got another after the backup that was restored. \
+                         Revoke that by its id, which `issue` printed, and which `shoal keys list` shows while it is in use"
+                    ))));
+                }
+                Ok(())
             }
+        }
+    }
+
+    /// A restore forgets the keys that were issued after its backup. A name can have got one only if its last was revoked.
+    async fn may_have_unlisted_key(&self, was_revoked: bool) -> Result<bool, Objection> {
+        let listed = self.published.read().state.machine_keys();
+        let is_unlisted = |id| listed.get(id).is_none() && !self.env.revocations().has(Some(id));
+        if !was_revoked && !self.peers.processes().iter().filter_map(|it| it.key).any(is_unlisted) {
+            return Ok(false);
+        }
+        match self.volume.arbiter().attend(None).await {
+            Ok(call) => Ok(call.is_some_and(|call| call.roster.timeline > 0)),
+            Err(error) => Err(Objection { why: error.to_string(), may_pass: true }),
         }
     }
 

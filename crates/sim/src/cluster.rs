@@ -224,7 +224,7 @@ impl Cluster {
     async fn store(&self, env: &Env, disk: usize) -> String {
         let listener = env.listen(&Machine::Store(disk).to_string()).await.expect("any address will do");
         if let Some(witness) = self.witness(env, Machine::Store(disk)) {
-            return witness::store(env, self.medium(disk), listener, &witness).await;
+            return witness::store(env, self.medium(disk), listener, &witness, None).await;
         }
         match Store::new(env, self.medium(disk)).await {
             Ok(store) => store.serve(listener).await.to_string(),

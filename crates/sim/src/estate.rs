@@ -24,7 +24,7 @@ use crate::world::{Blow, Machine, Outcome, Physics, Process, World};
 
 pub const STORES: [Machine; 2] = [Machine::Store(0), Machine::Store(1)];
 pub const SERVERS: [Machine; 3] = [Machine::Server(0), Machine::Server(1), Machine::Server(2)];
-/// The copy that every store is started for, so that only witnesses stand in the way of its claim.
+/// The name of every copy.
 pub const DRILL: &str = "drill";
 pub const DISKS: usize = 3;
 /// For a disk to open and a node to join, when nothing is in the way. It covers the lease of a node that has died.
@@ -95,15 +95,20 @@ impl Estate {
 
     /// In place of whatever runs on that machine, or on that disk.
     pub fn start_store(&self, store: Machine, disk: usize) {
-        tracing::info!("{store} starts on disk {disk}");
+        self.start_store_for(store, disk, None);
+    }
+
+    /// The same, with a `--copy`.
+    pub fn start_store_for(&self, store: Machine, disk: usize, copy: Option<&'static str>) {
+        tracing::info!("{store} starts on disk {disk}, for the copy {copy:?}");
         self.release(disk);
         let (process, mut state) = (self.boot(store), self.state.borrow_mut());
         state.disks[disk].store = Some(store);
         let (env, medium) = (process.env(), state.disks[disk].medium.clone());
-        let witness = state.dirs[&store].witness(&env, store, None);
+        let witness = state.dirs[&store].witness(&env, store, copy.map(String::from));
         drop(process.run(async move {
             let listener = env.listen(&store.to_string()).await.expect("any address will do");
-            panic!("{store} has ended: {}", witness::store(&env, medium, listener, &witness).await);
+            panic!("{store} has ended: {}", witness::store(&env, medium, listener, &witness, copy).await);
         }));
     }
 
@@ -203,7 +208,9 @@ impl Estate {
         }
         let without = STORES.iter().chain(&SERVERS).map(Machine::to_string).collect();
         let (env, order) = (self.outside.env(), Claim { kind, without });
-        match env.timeout(PATIENCE, claim(&env, &devices(&env, store, copy.map(String::from)), &order)).await
+        match env
+            .timeout(PATIENCE, claim(&env, &devices(&env, store, copy.map(String::from)), &order, copy))
+            .await
         {
             Ok(Ok(())) => Some(Ok(())),
             Ok(Err(Error::Volume(why))) if why.contains("is old") || why.contains("is open") => {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use shoal_disk::Error;
 use shoal_disk::witness::{Labelled, Notebook, Witness};
 use shoal_env::{Env, Listener};
+use shoal_format::machine_keys::KeyId;
 use shoal_format::witness::{Line, Member, Note, Role, WitnessId};
 use shoal_store::{Memory, Store};
 
@@ -23,6 +24,7 @@ pub struct StateDir {
 struct Halves {
     cached: Vec<(Line, Note)>,
     durable: Vec<(Line, Note)>,
+    revoked: Vec<(Line, KeyId)>,
 }
 
 impl StateDir {
@@ -61,6 +63,15 @@ impl Notebook for StateDir {
         Ok(())
     }
 
+    fn revoked(&self, line: Line) -> io::Result<Vec<KeyId>> {
+        Ok(self.notes.lock().revoked.iter().filter(|(of, _)| *of == line).map(|(_, key)| *key).collect())
+    }
+
+    fn note_revoked(&self, line: Line, keys: &[KeyId]) -> io::Result<()> {
+        self.notes.lock().revoked.extend(keys.iter().map(|key| (line, *key)));
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         let notes = &mut *self.notes.lock();
         notes.durable = notes.cached.clone();
@@ -68,9 +79,18 @@ impl Notebook for StateDir {
     }
 }
 
-/// Gives why it has ended.
-pub async fn store(env: &Env, medium: Arc<Memory>, listener: Box<dyn Listener>, witness: &Witness) -> String {
-    match Store::with_roster(env, medium).await.inspect(|store| store.declare_copy(crate::estate::DRILL)) {
+/// Gives why it has ended. `copy` is its `--copy`.
+pub async fn store(
+    env: &Env,
+    medium: Arc<Memory>,
+    listener: Box<dyn Listener>,
+    witness: &Witness,
+    copy: Option<&str>,
+) -> String {
+    match Store::with_roster(env, medium)
+        .await
+        .inspect(|store| copy.iter().for_each(|name| store.declare_copy(name)))
+    {
         Err(error) => error.to_string(),
         Ok(store) => futures::select_biased! {
             error = store.serve(listener).fuse() => error.to_string(),

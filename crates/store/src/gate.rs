@@ -18,7 +18,7 @@ use shoal_format::Term;
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
 use shoal_format::reservation::{Access, Answer, Control, Hello, Lead, Unwelcome, Written};
-use shoal_format::witness::Phase;
+use shoal_format::witness::{Fork, Phase};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::attendance::Attendance;
@@ -152,6 +152,10 @@ impl Gate {
     }
 
     pub async fn open(self: &Arc<Self>, hello: &Hello) -> Result<Session, Unwelcome> {
+        // Observers too: what they saw of the copy would turn them against the original.
+        if self.is_unclaimed_copy() && !(hello.is_witness && hello.access == Access::Observer) {
+            return Err(Unwelcome::UnclaimedCopy);
+        }
         let attempt = || self.inner.lock().open(hello, self.shared.env.now());
         let mut opened = attempt();
         if matches!((&opened, hello.access), (Err(Unwelcome::Closed), Access::Leader(_))) {
@@ -165,6 +169,17 @@ impl Gate {
             _ => {}
         }
         opened
+    }
+
+    /// Whether the store's `--copy`, if it has one, lets the disk belong to this copy, or with `None` to the volume.
+    pub fn may_belong_to(&self, copy: Option<&Fork>) -> bool {
+        self.shared.declared_copy.get().is_none_or(|name| copy.is_some_and(|copy| copy.name == *name))
+    }
+
+    /// A blank disk may yet be added to the copy, and a first disk is kept closed by its witnesses.
+    fn is_unclaimed_copy(&self) -> bool {
+        let state = &self.inner.lock().state;
+        state.roster.is_none() && state.past.now.flushes > 0 && !self.may_belong_to(state.copy.as_ref())
     }
 
     pub fn may_become_copy(&self, name: &str) -> bool {
@@ -198,7 +213,11 @@ impl Gate {
             Control::MayBecomeCopy(name) => return Ok(self.answer(self.may_become_copy(&name))),
             other => other,
         };
-        let must_save = !matches!(control, Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead);
+        let must_save = match &control {
+            Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead => false,
+            Control::Revoke(keys) => !keys.is_empty(),
+            _ => true,
+        };
         {
             // Under the lock, so that a leader can't be deposed between the check and the change.
             let mut inner = self.inner.lock();
@@ -233,6 +252,12 @@ impl Gate {
                     }
                     victims = inner.shut_out();
                 }
+                Control::Close if state.roster.is_some() => return Err(Refusal::Error(error::INVALID)),
+                Control::Close => {
+                    tracing::warn!("a claim has put another disk in this one's place");
+                    state.rolled_back = true;
+                    inner.hang_up();
+                }
                 _ if !matches!(session.access(), Access::Leader(_)) => {
                     return Err(Refusal::Error(error::NOT_PERMITTED));
                 }
@@ -247,6 +272,9 @@ impl Gate {
                 Control::TakeKnocks => {
                     drop(inner);
                     return Ok(self.answer(self.has_knocks.swap(false, SeqCst)));
+                }
+                Control::Enlist(_, copy) if !self.may_belong_to(copy.as_ref()) => {
+                    return Err(Refusal::Error(error::INVALID));
                 }
                 Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
                 Control::ConfirmLead => state.lead.beat += 1,

@@ -10,7 +10,7 @@ use shoal_env::{Side, Stream};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, option, reply};
-use shoal_format::release::speaking;
+use shoal_format::release::{Since, speaking};
 use shoal_format::reservation::{Access, Hello, Unwelcome, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -82,7 +82,10 @@ pub async fn negotiate(
                     false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,
                 };
                 let opened = match is_free {
-                    Ok(()) => gate.open(&hello).await,
+                    Ok(()) => match gate.open(&hello).await {
+                        Err(Unwelcome::UnclaimedCopy) if protocol < 17 => Err(Unwelcome::Closed),
+                        opened => opened,
+                    },
                     Err(why) => Err(why),
                 };
                 let welcome = {
@@ -92,6 +95,7 @@ pub async fn negotiate(
                         progress: state.past.now,
                         copy: state.copy.clone(),
                         release: release.clone(),
+                        declared_copy: Since(shared.declared_copy.get().cloned()),
                     }
                 };
                 let verdict =

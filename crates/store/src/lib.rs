@@ -150,7 +150,7 @@ impl Store {
     }
 
     /// The operator's word that the disk is meant for the copy with this name. No claim of a copy is taken without it,
-    /// since nothing else tells a copy from an original that was moved.
+    /// since nothing else tells a copy from an original that was moved. The volume itself then never uses the disk.
     pub fn declare_copy(&self, name: &str) {
         self.shared.declared_copy.get_or_init(|| name.into());
     }

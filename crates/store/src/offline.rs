@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result, Written};
 use shoal_env::Env;
 use shoal_format::reservation::Unwelcome;
+use shoal_format::superblock::Signpost;
 use shoal_format::witness::{Fork, Phase, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 
@@ -63,8 +64,8 @@ impl Device for Offline {
     }
 
     /// A disk that was added is known only by the address of its store.
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        Some(shoal_disk::device(&self.env, address))
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
+        Some(shoal_disk::device(&self.env, &signpost.address))
     }
 }
 

@@ -121,7 +121,7 @@ impl Gate {
         let (gate, (tell, told)) = (self.clone(), futures::channel::oneshot::channel());
         let claiming = async move {
             let _alone = gate.stepping.lock().await;
-            if matches!(&claim.kind, ClaimKind::Copy(copy) if !gate.may_become_copy(&copy.name)) {
+            if !gate.may_take(&claim.kind) {
                 return Ok(false);
             }
             match (gate.roll_call(), round) {
@@ -145,6 +145,17 @@ impl Gate {
         self.shared.env.detach(Lane::Prompt, async move { _ = tell.send(claiming.await) });
         let is_taken = told.await.unwrap_or(Err(Refusal::HangUp))?;
         Ok(Answer { call: self.roll_call().map(Box::new), ..self.answer(is_taken) })
+    }
+
+    /// Whether the claim agrees with the store's `--copy`.
+    fn may_take(&self, kind: &ClaimKind) -> bool {
+        let present = self.inner.lock().state.copy.clone();
+        match kind {
+            ClaimKind::Copy(copy) if present.as_ref().is_none_or(|it| it.id != copy.id) => {
+                self.may_become_copy(&copy.name)
+            }
+            _ => self.may_belong_to(kind.copy(present.as_ref())),
+        }
     }
 
     async fn claim_further_disk(self: &Arc<Self>, kind: ClaimKind) -> Result<(), Refusal> {

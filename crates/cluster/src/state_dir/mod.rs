@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `id` | The witness's id, in hexadecimal |
 //! | `VOLUME/N`, `VOLUME-COPY/N` | The notes of one line. Each process locks, and writes, the first number that is free |
+//! | `revoked/VOLUME/KEY`, `revoked/VOLUME-COPY/KEY` | Nothing. Its name is the id of a key that is revoked in that line |
 //!
 //! A file has two sectors, which are written in turn so that a crash or a reader finds one whole. Each has the checksum of
 //! the rest (`u64`, XXH3), then a serial and a [`Note`] in `postcard`.
@@ -21,12 +22,14 @@ use parking_lot::Mutex;
 use shoal_disk::witness::{Notebook, Witness};
 use shoal_env::Env;
 use shoal_format::limits::SECTOR;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::witness::{FormerNotes, Line, MAX_NAME, Member, Note, Role, WitnessId};
 use shoal_format::{VolumeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The part of a sector that is used.
 const NOTE_BYTES: usize = 256;
+const REVOKED: &str = "revoked";
 
 /// For a process that is told of none.
 pub fn default_state_dir(role: Role) -> Option<PathBuf> {
@@ -99,14 +102,17 @@ impl StateDir {
         self.within(|dir| {
             let shelves = &mut *self.shelves.lock();
             let index = shelves.iter().position(|shelf| shelf.line == line).unwrap_or_else(|| {
-                let copy = line.copy.map(|copy| format!("-{copy:016x}")).unwrap_or_default();
-                let dir = dir.join(format!("{:016x}{copy}", line.volume.0));
-                shelves.push(Shelf { line, dir, files: Vec::new(), own: None });
+                shelves.push(Shelf { line, dir: dir.join(name_of(line)), files: Vec::new(), own: None });
                 shelves.len() - 1
             });
             work(&mut shelves[index])
         })
     }
+}
+
+fn name_of(line: Line) -> String {
+    let copy = line.copy.map(|copy| format!("-{copy:016x}")).unwrap_or_default();
+    format!("{:016x}{copy}", line.volume.0)
 }
 
 impl Shelf {
@@ -236,6 +242,27 @@ impl Notebook for StateDir {
             })?;
         }
         Ok(())
+    }
+
+    fn revoked(&self, line: Line) -> io::Result<Vec<KeyId>> {
+        self.within(|dir| match dir.join(REVOKED).join(name_of(line)).read_dir() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            files => {
+                let id = |file: fs::DirEntry| file.file_name().to_str()?.parse().ok();
+                files?.filter_map(|file| file.map(id).transpose()).collect()
+            }
+        })
+    }
+
+    fn note_revoked(&self, line: Line, keys: &[KeyId]) -> io::Result<()> {
+        self.within(|dir| {
+            let dir = dir.join(REVOKED).join(name_of(line));
+            make_dir(&dir)?;
+            for id in keys {
+                crate::files().mode(0o600).append(true).create(true).open(dir.join(id.to_string()))?;
+            }
+            sync_names(&dir)
+        })
     }
 
     fn is_in_use(&self, line: Line) -> bool {

@@ -101,7 +101,9 @@ impl Dialler {
                 Ok((stream, welcome))
             }
             Err(Unwelcome::Fenced) => Err(Error::Fenced),
-            Err(why @ Unwelcome::Closed) => return Err(io::Error::new(ErrorKind::ResourceBusy, why)),
+            Err(why @ (Unwelcome::Closed | Unwelcome::UnclaimedCopy)) => {
+                return Err(io::Error::new(ErrorKind::ResourceBusy, why));
+            }
             Err(why) => {
                 env.revocations().add(env.own_key().filter(|_| why == Unwelcome::Revoked));
                 Err(self.store.failed(why))

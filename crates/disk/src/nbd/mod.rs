@@ -23,8 +23,8 @@ use shoal_format::machine_keys::KeyId;
 use shoal_format::nbd::{MAX_REQUEST, command};
 use shoal_format::release::Release;
 use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
-use shoal_format::superblock::Label;
-use shoal_format::witness::{Claim, Fork, Report, RollCall};
+use shoal_format::superblock::{Label, Signpost};
+use shoal_format::witness::{Claim, ClaimKind, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term, codec};
 
 use self::calls::Call;
@@ -130,8 +130,8 @@ impl Device for NbdDevice {
         Ok(Arc::new(NbdDisk::new(dialler, access, first)))
     }
 
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        Some(self.neighbours.at(&self.store.env, address))
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
+        Some(self.neighbours.at(&self.store.env, signpost))
     }
 }
 
@@ -139,6 +139,8 @@ struct NbdDisk {
     store: Arc<Store>,
     bounds: Bounds,
     copy: Option<Fork>,
+    /// The store's `--copy`.
+    declared_copy: Option<String>,
     data: Link,
     control: Link,
     end: Arc<OnceLock<Error>>,
@@ -156,6 +158,7 @@ impl NbdDisk {
         Self {
             bounds: Bounds { disk: store.name.clone(), size: welcome.size, access },
             copy: welcome.copy.clone(),
+            declared_copy: welcome.declared_copy.0.clone(),
             data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
             control: Link::start(Dialler::new(&store, access), None, link::CONTROL_PATIENCE, &end),
             store,
@@ -250,6 +253,7 @@ impl Disk for NbdDisk {
     }
 
     async fn enlist(&self, label: &Label, copy: Option<&Fork>) -> Result<()> {
+        self.refuse_undeclared(copy)?;
         self.ask(Control::Enlist((label.index == 0).then_some(label.volume), copy.cloned())).await?;
         if self.attend(None).await?.is_some() { self.until_enrolled().await } else { Ok(()) }
     }
@@ -259,6 +263,9 @@ impl Disk for NbdDisk {
     }
 
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
+        if !matches!(claim.kind, ClaimKind::Copy(_)) {
+            self.refuse_undeclared(claim.kind.copy(self.copy.as_ref()))?;
+        }
         if label.index == 0 {
             self.until_allowed(claim).await.map(drop)
         } else {
@@ -272,6 +279,16 @@ impl Disk for NbdDisk {
         }
         let is_taken = self.ask(Control::Claim(None, claim.clone())).await?.yes;
         if is_taken { Ok(()) } else { Err(self.store.failed("another disk has taken its place")) }
+    }
+
+    async fn close(&self) -> Result<()> {
+        let protocol = self.store.env.release().common_protocol(&self.store.release.lock());
+        if protocol < Some(17) {
+            return Err(self
+                .store
+                .failed("the claim replaces this disk; stop its store, and give the claim again"));
+        }
+        self.ask(Control::Close).await.map(drop)
     }
 
     async fn until_unclogged(&self) {

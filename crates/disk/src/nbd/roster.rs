@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_format::reservation::Control;
-use shoal_format::witness::{Claim, ClaimKind, Phase, Role, RollCall, Stance};
+use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Role, RollCall, Stance};
 
 use super::NbdDisk;
 use crate::{Disk, Error, Result};
@@ -49,9 +49,25 @@ impl NbdDisk {
         .await
     }
 
-    /// Fails if the claim is of a copy, and the store wasn't started as that copy's.
+    /// Fails if the store was started for a copy, and the disk is to belong to another, or to the volume.
+    pub(super) fn refuse_undeclared(&self, copy: Option<&Fork>) -> Result<()> {
+        match &self.declared_copy {
+            Some(name) if copy.is_none_or(|copy| copy.name != *name) => Err(Error::Volume(format!(
+                "the store at {} serves only the copy `{name}`; for anything else, start that store without --copy",
+                self.store.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the claim is of a new copy, and the store wasn't started as that copy's.
     pub(super) async fn refuse_original(&self, claim: &Claim) -> Result<()> {
         let ClaimKind::Copy(copy) = &claim.kind else { return Ok(()) };
+        if self.copy.as_ref().is_some_and(|present| present.id == copy.id)
+            && self.store.release.lock().protocol >= 17
+        {
+            return self.refuse_undeclared(Some(copy));
+        }
         if self.ask(Control::MayBecomeCopy(copy.name.clone())).await?.yes {
             return Ok(());
         }

@@ -8,13 +8,13 @@ use std::ffi::CStr;
 use std::io;
 use std::time::Duration;
 
-use shoal_format::witness::{ClaimKind, Line, old_disk};
+use shoal_format::witness::{ClaimKind, Line, advice_for, old_disk};
 use shoal_format::{VolumeId, superblock::Label};
 
 use super::entry::{Entry, Furthest};
 use super::image::Image;
 use super::line::{Current, Pointer};
-use super::record::Record;
+use super::record::{ADDRESS, BEAT, Record};
 use super::{marks, stamp};
 
 /// A leader beats many times in this long.
@@ -95,19 +95,21 @@ fn look_at_formers(record: &Record, volume: VolumeId, kind: &ClaimKind) -> Verdi
     Ok(Ok(Formers { pointers, entries }))
 }
 
-fn is_led(record: &Record) -> io::Result<bool> {
-    let (before, _) = record.read()?;
-    if before.address.is_none() {
+fn is_led(entry: &Entry) -> io::Result<bool> {
+    let before = entry.keys(BEAT)?;
+    if entry.keys(ADDRESS)?.is_empty() {
         return Ok(false);
     }
     std::thread::sleep(STILLNESS);
-    Ok(record.read()?.0 != before)
+    Ok(entry.keys(BEAT)? != before)
 }
 
 /// It changes nothing.
 pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
-    let verdict = check_record(record, label, kind)?;
+    let present = marks::read(&record.image)?.copy;
+    let verdict = check_record(record, label, kind)?.map_err(|why| advice_for(present.as_ref(), why));
     Ok(match kind {
+        ClaimKind::Copy(copy) if present.is_some_and(|present| present.id == copy.id) => verdict,
         ClaimKind::Copy(copy) if verdict.is_ok() && !record.image.has_meta(DECLARATION, &copy.name)? => {
             Err(format!(
                 "the image named as disk {} is no copy, as far as it says. If it is a new copy: rbd image-meta set POOL/IMAGE shoal.copy {}",
@@ -137,7 +139,7 @@ fn check_record(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()>
 
 fn check_first(record: &Record, volume: VolumeId, kind: &ClaimKind) -> Verdict<()> {
     if why_closed(record, volume)?.is_none() {
-        if is_led(record)? {
+        if is_led(&record.entry)? {
             return Ok(Err(
                 "the volume is open, and needs no claim. To restore it, stop its servers first".into()
             ));
@@ -148,7 +150,21 @@ fn check_first(record: &Record, volume: VolumeId, kind: &ClaimKind) -> Verdict<(
             ));
         }
     }
-    Ok(look_at_formers(record, volume, kind)?.map(drop))
+    let formers = look_at_formers(record, volume, kind)?;
+    if *kind == ClaimKind::Restore
+        && let Some(copy) = marks::read(&record.image)?.copy
+    {
+        for (former, _) in formers.iter().flat_map(|formers| &formers.entries) {
+            if is_led(former)? {
+                return Ok(Err(format!(
+                    "this image is the copy `{0}`, and the volume is running; to put the copy in its place, stop the volume's \
+                     servers first. To restore only the copy: shoal claim restore --copy {0}",
+                    copy.name
+                )));
+            }
+        }
+    }
+    Ok(formers.map(drop))
 }
 
 /// `writable` is the record's image.
@@ -157,6 +173,9 @@ pub fn carry_out(record: &Record, writable: &Image, label: &Label, kind: &ClaimK
         Ok(Some(formers)) => formers,
         done => return Ok(done.map(drop)),
     };
+    if label.index == 0 {
+        inherit_revocations(record, label.volume)?;
+    }
     writable.remove_meta(DECLARATION)?;
     let interrupted = || Ok(Err("another claim, or a server, has come in between; try again".into()));
     let Some(term) = record.entry.close(None)? else { return interrupted() };
@@ -190,6 +209,18 @@ pub fn carry_out(record: &Record, writable: &Image, label: &Label, kind: &ClaimK
         }
     }
     record.entry.reopen(term, stamp::branch_off(writable, own.next_branch)?).map(Ok)
+}
+
+/// Those of the volume, and of the copy that the image has belonged to.
+fn inherit_revocations(Record { entry, image, .. }: &Record, volume: VolumeId) -> io::Result<()> {
+    for line in [Line::of(volume, None), line_of(image, volume)?] {
+        for current in Pointer::read_all(image.pool(), line)?.into_iter().filter_map(|it| it.current) {
+            if let Some(former) = current.entry(&entry.env, image.pool())? {
+                entry.revoke(&former.revoked()?)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// `None` if the claim has nothing to do.

@@ -14,6 +14,7 @@ mod marks;
 mod opening;
 mod rados;
 mod record;
+mod revoked;
 mod stamp;
 mod sys;
 
@@ -29,7 +30,8 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::limits::SECTOR;
-use shoal_format::superblock::Label;
+use shoal_format::machine_keys::KeyId;
+use shoal_format::superblock::{Label, Signpost};
 use shoal_format::witness::{Claim, Fork};
 use shoal_format::{Incarnation, Term};
 use tokio::sync::OnceCell;
@@ -195,8 +197,8 @@ impl Device for RbdDevice {
         }
     }
 
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        Some(self.neighbours.at(&self.env, address))
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
+        Some(self.neighbours.at(&self.env, signpost))
     }
 }
 
@@ -406,6 +408,15 @@ impl Disk for RbdDisk {
         claiming.await?.map_err(Error::Volume)
     }
 
+    async fn close(&self) -> Result<()> {
+        self.ask(|record| record.entry.close(None)).await.map(drop)
+    }
+
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        let keys = keys.to_vec();
+        self.ask(move |record| record.entry.revoke(&keys).and_then(|()| record.entry.revoked())).await
+    }
+
     /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
     async fn until_unclogged(&self) {
         let _ = self.ask(Record::ask_at_length).await;
@@ -448,7 +459,11 @@ impl Disk for RbdDisk {
 
     async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {
         let (address, seen) = (address.to_owned(), seen.cloned());
-        self.ask(move |record| record.take_lead(term, &address, seen.as_ref())).await
+        self.ask(move |record| {
+            record.entry.refuse_own_key()?;
+            record.take_lead(term, &address, seen.as_ref())
+        })
+        .await
     }
 
     async fn confirm_lead(&self) -> Result<()> {

@@ -4,6 +4,7 @@
 //! are two, either may be a restore or a rehearsal, so both wait for a claim.
 
 use shoal_format::VolumeId;
+use shoal_format::witness::advice_for;
 
 use super::{Address, RbdDisk, claim, device, line, marks, renamed, stamp};
 use crate::{Access, Disk, Error, Result, read_label};
@@ -30,7 +31,7 @@ pub(super) async fn why_closed(disk: &RbdDisk, volume: VolumeId) -> Result<Optio
         }
     }
     *disk.0.copy.lock() = disk.ask(|record| marks::read(&record.image)).await?.copy;
-    Ok(why)
+    Ok(why.map(|why| advice_for(disk.copy().as_ref(), why)))
 }
 
 /// The address of another sound first image of the same line.

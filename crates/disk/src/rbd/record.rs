@@ -10,6 +10,7 @@
 //! | `knock` | That a node can't reach the leader. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
+//! | `revoked/ID` | That this key of a machine is revoked. |
 //! | `client/ADDRESS` | The [`Access`] for which that client has the image open. |
 //!
 //! Values are `postcard`, and absent when they are zero or empty. Each change is one RADOS operation, which

@@ -12,10 +12,11 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_format::Term;
-use shoal_format::witness::old_disk;
+use shoal_format::witness::{advice_for, old_disk};
 
 use super::claim::Verdict;
 use super::image::Image;
+use super::marks;
 use super::record::Record;
 
 /// The disk starts after this, so that by default the count has an object to itself.
@@ -104,7 +105,11 @@ pub fn judge(record: &Record) -> Verdict<u64> {
 }
 
 pub fn verify(record: &Record) -> io::Result<u64> {
-    judge(record)?.map_err(io::Error::other)
+    record.entry.refuse_own_key()?;
+    match judge(record)? {
+        Ok(count) => Ok(count),
+        Err(why) => Err(io::Error::other(advice_for(marks::read(&record.image)?.copy.as_ref(), why))),
+    }
 }
 
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {

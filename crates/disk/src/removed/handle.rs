@@ -280,6 +280,11 @@ impl Disk for Handle {
         Ok(())
     }
 
+    async fn close(&self) -> Result<()> {
+        pass_on!(self.close());
+        Ok(())
+    }
+
     async fn tell(&self, written: Written) -> Result<()> {
         pass_on!(self.tell(written));
         Ok(())

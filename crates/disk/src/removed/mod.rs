@@ -21,7 +21,7 @@ use shoal_env::Env;
 use shoal_format::codec;
 use shoal_format::note::{NOTE_BYTES, Note};
 use shoal_format::removal::{TOMBSTONE_OFFSETS, Tombstone};
-use shoal_format::superblock::Label;
+use shoal_format::superblock::{Label, Signpost};
 
 use self::handle::Handle;
 pub(crate) use self::set::open_set;
@@ -35,6 +35,8 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// By their disks' indexes.
 type Table = BTreeMap<usize, Tombstone>;
 
+type Latecomer = (Arc<dyn Device>, Option<Label>);
+
 /// Shared by all of a process's handles on one volume.
 pub(crate) struct Tombstones {
     pub first: Labelled,
@@ -42,12 +44,15 @@ pub(crate) struct Tombstones {
     known: Mutex<Table>,
     handles: Mutex<Vec<Weak<Handle>>>,
     writing: tokio::sync::Mutex<()>,
+    /// The named devices that weren't waited for, since each has a removed disk's address. Another disk may have moved
+    /// there, so each is kept, with its label once that has been read.
+    latecomers: Mutex<Vec<Latecomer>>,
 }
 
 impl Tombstones {
     fn new(first: Labelled) -> Arc<Self> {
-        let (known, handles, writing) = Default::default();
-        Arc::new(Self { first, known, handles, writing })
+        let (known, handles, writing, latecomers) = Default::default();
+        Arc::new(Self { first, known, handles, writing, latecomers })
     }
 
     pub fn has(&self, index: usize) -> bool {
@@ -164,7 +169,7 @@ impl Device for Removable {
         self.open_by(self.device.as_ref().map(|device| device.open_as_witness()), Access::Observer).await
     }
 
-    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        self.device.as_ref()?.neighbour(address)
+    fn neighbour(&self, signpost: &Signpost) -> Option<Arc<dyn Device>> {
+        self.device.as_ref()?.neighbour(signpost)
     }
 }

@@ -6,11 +6,12 @@ use futures::StreamExt;
 use futures::future::{Ready, ready};
 use futures::stream::FuturesUnordered;
 use shoal_format::removal::removed_name;
+use shoal_format::superblock::Label;
 
 use super::{Handle, Tombstones};
 use crate::volume::check_set;
 use crate::witness::Labelled;
-use crate::{Access, Device, Disk, Result};
+use crate::{Access, Device, Disk, Result, read_label};
 
 /// Gives all the founders and all the removed disks, and any added ones among `devices`, in the volume's order.
 pub(crate) async fn open_set<F: Future<Output = Result<Labelled>>>(
@@ -44,7 +45,8 @@ pub(crate) async fn open_set<F: Future<Output = Result<Labelled>>>(
         }
         let is_there = |index| removed.contains_key(&index) || disks.iter().any(|it| it.label.index == index);
         if !awaited.iter().any(is_needed) && (1..tombstones.first.label.disks).all(is_there) {
-            failures.clear();
+            let passed_over = failures.drain(..).map(|(place, _)| place).chain(awaited);
+            tombstones.latecomers.lock().extend(passed_over.map(|place| (devices[place].clone(), None)));
             break;
         }
     }
@@ -71,11 +73,51 @@ async fn complete(
         let disk = Handle::open(tombstones, label, device.name(), access, Some(ready(Ok(disk)))).await?;
         all.push(Labelled { device: tombstones.device(label, disk.name(), Some(device)), disk, label });
     }
-    for tombstone in removed.into_values() {
-        let (label, name) = (tombstone.label, removed_name(&tombstone.address));
-        let disk =
-            Handle::open(tombstones, label, &name, access, None::<Ready<Result<Arc<dyn Disk>>>>).await?;
-        all.push(Labelled { device: tombstones.device(label, &name, None), disk, label });
-    }
+    all.extend(tombstones.stand_ins(access).await?);
     Ok(all)
+}
+
+impl Tombstones {
+    /// One for each disk that is known to be removed.
+    pub async fn stand_ins(self: &Arc<Self>, access: Access) -> Result<Vec<Labelled>> {
+        let (mut all, removed) = (Vec::new(), self.known.lock().clone());
+        for tombstone in removed.into_values() {
+            let (label, name) = (tombstone.label, removed_name(&tombstone.address));
+            let disk = Handle::open(self, label, &name, access, None::<Ready<Result<Arc<dyn Disk>>>>).await?;
+            all.push(Labelled { device: self.device(label, &name, None), disk, label });
+        }
+        Ok(all)
+    }
+
+    /// The named devices that [`open_set`] didn't wait for.
+    pub fn passed_over(&self) -> Vec<Arc<dyn Device>> {
+        self.latecomers.lock().iter().map(|(device, _)| device.clone()).collect()
+    }
+
+    /// The device at a removed disk's address that has turned out to have this disk.
+    pub fn latecomer(self: &Arc<Self>, label: &Label) -> Option<Arc<dyn Device>> {
+        let (device, _) = self.latecomers.lock().iter().find(|(_, found)| *found == Some(*label))?.clone();
+        Some(self.device(*label, device.name(), Some(device.clone())))
+    }
+
+    /// Waits for there to be one, perhaps for ever.
+    pub async fn until_named(self: &Arc<Self>, label: &Label) -> Arc<dyn Device> {
+        let look = async |place: usize, device: Arc<dyn Device>| {
+            let disk = device.open_when_reachable(Access::Observer).await.ok()?;
+            let found = read_label(&*disk).await.ok()?.ok();
+            self.latecomers.lock()[place].1 = found;
+            self.latecomer(label)
+        };
+        let mut looks = FuturesUnordered::new();
+        for (place, (device, _)) in self.latecomers.lock().iter().enumerate() {
+            looks.push(look(place, device.clone()));
+        }
+        loop {
+            match looks.next().await {
+                Some(Some(device)) => return device,
+                Some(None) => {}
+                None => std::future::pending().await,
+            }
+        }
+    }
 }

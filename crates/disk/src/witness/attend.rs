@@ -89,6 +89,7 @@ impl Inner {
     /// Brings our note up to date. The first of a boot is made durable at once.
     fn sign(&self, call: &RollCall, post: &mut Post) -> io::Result<Stance> {
         let (line, note) = (call.next_line(), call.note());
+        self.share_revocations(line)?;
         if post.noted != Some((line, note)) {
             if let Some(objection) = self.write(line, note, |notes| call.objection(notes))? {
                 return Ok(objection);

@@ -1,99 +1,175 @@
-//! Gives an operator's claim to a volume's disks. The first disk has it last, since it then opens.
+//! Gives an operator's claim to a volume's disks, named or not. It is judged whole before any has it. The first disk has
+//! it last, since it then opens.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use shoal_env::Env;
-use shoal_format::witness::{Claim, ClaimKind};
+use shoal_format::witness::{Claim, ClaimKind, why_other_line};
 
 use super::Labelled;
 use crate::added::{copy_id, may_be_anothers};
-use crate::{Access, Device, Error, Result, notes, read_signpost};
+use crate::recover::refuse_old_among;
+use crate::{Access, Device, Error, Result, Volume, device, is_rbd, is_same, notes, read_signpost};
 
 /// Several of a leader's beats.
 const BEATS: Duration = Duration::from_secs(1);
+/// A disk that was left behind may well be gone, so it is waited for no longer.
+const FORMER_TIME: Duration = Duration::from_secs(20);
 
 /// Returns once the volume is open. If it is refused, nothing has changed. One that is interrupted must be given again.
-pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim) -> Result<()> {
+/// With the name of a `copy`, it changes no disk but that copy's.
+pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: Option<&str>) -> Result<()> {
     let named = Labelled::open_all(devices).await?;
-    let (first, mut further) = (&named[0], named[1..].to_vec());
-    let unnamed = if claim.kind.overrules() { unnamed_disks(&named, &claim.kind).await? } else { Vec::new() };
+    let first = named[0].clone();
+    let claim = &Claim { kind: within_copy(&claim.kind, copy, &first)?, ..claim.clone() };
+    let disks = Disks::find(env, named, &claim.kind).await?;
+    let further = Vec::from_iter(disks.all().skip(1).filter(|it| !it.is_removed()));
 
-    if claim.kind == ClaimKind::Restore && first.disk.copy().is_none() {
+    let stays_in_line = claim.kind.copy(first.disk.copy().as_ref()).map(|it| it.id) == copy_id(&*first.disk);
+    if claim.kind.overrules() && stays_in_line {
         let mut rolled_back = Vec::new();
-        for disk in further.iter().chain(&unnamed) {
+        for disk in &further {
             let opened = disk.device.open(Access::Observer).await;
-            rolled_back.extend(matches!(opened, Err(Error::Failed { .. })).then(|| disk.clone()));
+            rolled_back.extend(matches!(opened, Err(Error::Failed { .. })).then_some(*disk));
         }
         // The first disk opens by itself if only others have gone back.
         if !rolled_back.is_empty() && first.why_closed().await?.is_none() {
-            return give(&rolled_back, claim).await;
+            refuse_disks_in_use(env, &Vec::from_iter(&disks.formers), &claim.kind).await?;
+            disks.judge(&rolled_back, claim).await?;
+            return disks.give(env, &rolled_back, claim).await;
         }
-        further
-            .extend(rolled_back.into_iter().filter(|it| unnamed.iter().any(|other| other.label == it.label)));
-    } else {
-        further.extend(unnamed);
     }
 
     first.disk.check_claim(&first.label, claim).await?;
-    if let ClaimKind::Copy(_) = claim.kind {
-        refuse_disks_in_use(env, &further).await?;
+    let mut idle = Vec::from_iter(&disks.unnamed);
+    match claim.kind {
+        ClaimKind::Copy(_) => idle.clone_from(&further),
+        // On Ceph the claim closes the former first image too, and so ends its leader.
+        _ if is_rbd(first.device.name()) => {}
+        _ => idle.extend(&disks.formers),
     }
-    try_join_all(further.iter().map(|it| it.disk.check_claim(&it.label, claim))).await?;
-    if !further.is_empty() {
-        let all = Vec::from_iter([first].into_iter().chain(&further).map(|it| (&*it.disk, &it.label)));
-        notes::require_together(&all).await?;
-    }
-    give(&further, claim).await?;
+    refuse_disks_in_use(env, &idle, &claim.kind).await?;
+    disks.judge(&further, claim).await?;
+    disks.give(env, &further, claim).await?;
     first.disk.claim(&first.label, claim).await
 }
 
-async fn give(disks: &[Labelled], claim: &Claim) -> Result<()> {
-    try_join_all(disks.iter().map(|it| it.disk.claim(&it.label, claim))).await.map(drop)
+/// What a claim comes to for a process that was given `--copy`. A copy is restored by being claimed as itself.
+fn within_copy(kind: &ClaimKind, copy: Option<&str>, first: &Labelled) -> Result<ClaimKind> {
+    let Some(name) = copy else { return Ok(kind.clone()) };
+    let present = first.disk.copy();
+    match (kind, why_other_line(copy, present.as_ref()), present) {
+        (ClaimKind::Copy(new), ..) if new.name != name => {
+            Err(Error::Volume(format!("the claim is of the copy `{}`, but --copy says `{name}`", new.name)))
+        }
+        (ClaimKind::Latest | ClaimKind::Restore, Some(why), _) => Err(Error::Volume(why)),
+        (ClaimKind::Restore, _, Some(present)) => Ok(ClaimKind::Copy(present)),
+        _ => Ok(kind.clone()),
+    }
 }
 
-/// The added disks that only signposts lead to. Those of a new copy lead to its original's.
-async fn unnamed_disks(named: &[Labelled], kind: &ClaimKind) -> Result<Vec<Labelled>> {
-    let (first, mut unnamed) = (&named[0], Vec::new());
-    let mut last = named[first.label.disks - 1].clone();
-    while let Some(signpost) = read_signpost(&*last.disk, &last.label).await? {
-        if let Some(disk) = named.iter().find(|disk| disk.label == signpost.label) {
-            if matches!(kind, ClaimKind::Copy(_))
-                && disk.device.name() == signpost.address
-                && disk.disk.copy().is_none()
-            {
+/// All that a claim is about.
+struct Disks {
+    /// The founders, and those that signposts lead to, by index.
+    chain: Vec<Labelled>,
+    /// Named, though no signpost leads to them.
+    strays: Vec<Labelled>,
+    /// Those of the chain that only signposts lead to.
+    unnamed: Vec<Labelled>,
+    /// What a signpost leads to, where the disk was named at another address. It may be the same disk.
+    formers: Vec<Labelled>,
+}
+
+impl Disks {
+    async fn find(env: &Env, mut chain: Vec<Labelled>, kind: &ClaimKind) -> Result<Self> {
+        let (first, mut unnamed, mut formers) = (chain[0].clone(), Vec::new(), Vec::new());
+        let mut strays = chain.split_off(first.label.disks);
+        let (before, after) = (copy_id(&*first.disk), kind.copy(first.disk.copy().as_ref()).map(|it| it.id));
+        // Its signposts lead to its original's disks.
+        let is_new_copy = after.is_some() && after != before;
+        while let Some(last) = chain.last()
+            && let Some(signpost) = read_signpost(&*last.disk, &last.label).await?
+        {
+            let there = first.device.neighbour(&signpost).filter(|_| !is_new_copy);
+            let Some(place) = strays.iter().position(|disk| disk.label == signpost.label) else {
+                let disk = Labelled::open(there.ok_or_else(|| may_be_anothers(&signpost))?).await?;
+                if disk.label != signpost.label || copy_id(&*disk.disk) != before {
+                    return Err(may_be_anothers(&signpost));
+                }
+                unnamed.push(disk.clone());
+                chain.push(disk);
+                continue;
+            };
+            let disk = strays.remove(place);
+            let has_moved = disk.device.name() != signpost.address;
+            if is_new_copy && !has_moved && disk.disk.copy().is_none() {
                 return Err(Error::Volume(format!(
                     "the volume's own disk {} was added at {}, so that is no copy; serve its copy at another address, and name that",
                     signpost.label.index, signpost.address
                 )));
             }
-            last = disk.clone();
-            continue;
+            if let Some(there) = there.filter(|_| has_moved && !disk.is_removed())
+                && let Ok(Ok(former)) = env.timeout(FORMER_TIME, Labelled::open(there)).await
+                && (former.label, copy_id(&*former.disk)) == (disk.label, after)
+            {
+                formers.push(former);
+            }
+            chain.push(disk);
         }
-        let doubt = || may_be_anothers(&signpost);
-        let device = first.device.neighbour(&signpost.address).filter(|_| *kind == ClaimKind::Restore);
-        last = Labelled::open(device.ok_or_else(doubt)?).await?;
-        if last.label != signpost.label || copy_id(&*first.disk) != copy_id(&*last.disk) {
-            return Err(doubt());
-        }
-        unnamed.push(last.clone());
+        Ok(Self { chain, strays, unnamed, formers })
     }
-    Ok(unnamed)
+
+    fn all(&self) -> impl Iterator<Item = &Labelled> {
+        self.chain.iter().chain(&self.strays)
+    }
+
+    /// Fails unless these `further` disks would take the claim, and a server would then take all the disks.
+    async fn judge(&self, further: &[&Labelled], claim: &Claim) -> Result<()> {
+        try_join_all(further.iter().map(|it| it.disk.check_claim(&it.label, claim))).await?;
+        if further.is_empty() {
+            return Ok(());
+        }
+        notes::require_together(&Vec::from_iter(self.all().map(|it| (&*it.disk, &it.label)))).await?;
+        let chain = self.chain.iter().map(|it| (it.disk.clone(), it.label));
+        refuse_old_among(&Volume::new(chain.collect(), 0)).await
+    }
+
+    /// Gives it to them, and closes the disks that they replace. A server that isn't told of a move would use those.
+    async fn give(&self, env: &Env, further: &[&Labelled], claim: &Claim) -> Result<()> {
+        try_join_all(further.iter().map(|it| it.disk.claim(&it.label, claim))).await?;
+        let open_anew = async |it: &Labelled| device(env, it.device.name()).open(Access::Observer).await;
+        for former in &self.formers {
+            let claimed = open_anew(&self.chain[former.label.index]).await?;
+            let closing = async {
+                match open_anew(former).await {
+                    Ok(other) if !is_same(&*claimed, &*other).await? => former.disk.close().await,
+                    // Or it is closed already.
+                    _ => Ok(()),
+                }
+            };
+            env.timeout(FORMER_TIME, closing).await.map_err(|_| Error::Unreachable {
+                disk: former.device.name().into(),
+                why: "it doesn't answer".into(),
+            })??;
+        }
+        Ok(())
+    }
 }
 
-/// Nobody leads a copy's first disk yet, so a disk that is led is the original's.
-async fn refuse_disks_in_use(env: &Env, disks: &[Labelled]) -> Result<()> {
+/// Nobody leads the first disk yet, so a disk that is led belongs with another.
+async fn refuse_disks_in_use(env: &Env, disks: &[&Labelled], kind: &ClaimKind) -> Result<()> {
     let leads = || try_join_all(disks.iter().map(|it| it.disk.lead()));
     let before = leads().await?;
     if before.iter().any(|lead| lead.address.is_some()) {
         env.sleep(BEATS).await;
     }
-    match before.iter().zip(leads().await?).position(|(before, after)| *before != after) {
-        None => Ok(()),
-        Some(index) => Err(Error::Volume(format!(
-            "a leader is using the disk at {}, so that is no copy; nothing was changed",
-            disks[index].device.name()
-        ))),
-    }
+    let Some(index) = before.iter().zip(leads().await?).position(|(before, after)| *before != after) else {
+        return Ok(());
+    };
+    let advice =
+        if let ClaimKind::Copy(_) = kind { "so that is no copy" } else { "so stop its servers first" };
+    let disk = disks[index].device.name();
+    Err(Error::Volume(format!("a leader is using the disk at {disk}, {advice}; nothing was changed")))
 }

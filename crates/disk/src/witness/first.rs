@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use shoal_env::Env;
+use shoal_format::removal::removed_name;
 use shoal_format::superblock::Label;
 
 use super::{PAUSE, Witness};
@@ -20,12 +21,26 @@ pub struct Labelled {
 
 impl Labelled {
     pub async fn first(devices: &[Arc<dyn Device>]) -> Result<Self> {
-        Ok(Self::open_all(devices).await?.swap_remove(0))
+        Ok(open_set(devices, Access::Observer, Self::open).await?.0.swap_remove(0))
     }
 
     /// In the volume's order, with the removed ones.
     pub async fn open_all(devices: &[Arc<dyn Device>]) -> Result<Vec<Self>> {
-        Ok(open_set(devices, Access::Observer, Self::open).await?.0)
+        let (mut all, tombstones) = open_set(devices, Access::Observer, Self::open).await?;
+        tombstones.refresh().await?;
+        all.extend(tombstones.stand_ins(Access::Observer).await?);
+        for device in tombstones.passed_over() {
+            all.extend(
+                Self::open(device).await.ok().filter(|it| it.label.volume == tombstones.first.label.volume),
+            );
+        }
+        all.sort_by_key(|it| it.label.index);
+        all.dedup_by_key(|it| it.label);
+        Ok(all)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.disk.name().ends_with(&removed_name(""))
     }
 
     pub(super) async fn open(device: Arc<dyn Device>) -> Result<Self> {

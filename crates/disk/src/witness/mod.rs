@@ -15,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_env::Env;
 use shoal_format::VolumeId;
+use shoal_format::machine_keys::KeyId;
 use shoal_format::witness::{
     FormerNotes, Line, Member, Note, Notes, Phase, Report, RollCall, Stance, WitnessId,
 };
@@ -44,6 +45,12 @@ pub trait Notebook: Send + Sync {
     /// Makes all that this process has written durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// The keys that any process has noted as revoked in this line. No claim overrules those.
+    fn revoked(&self, line: Line) -> io::Result<Vec<KeyId>>;
+
+    /// Adds to them, durably.
+    fn note_revoked(&self, line: Line, keys: &[KeyId]) -> io::Result<()>;
+
     /// Whether another running process has written a note of this line.
     fn is_in_use(&self, _: Line) -> bool {
         false
@@ -72,9 +79,28 @@ struct Inner {
     open_call: Mutex<Option<Arc<RollCall>>>,
     /// A server's last.
     report: Mutex<Option<Report>>,
+    /// The line whose revoked keys were last shared with the notebook, and how many there were.
+    revoked: Mutex<Option<(Line, usize)>>,
 }
 
 impl Inner {
+    /// Has this process refuse all the keys that the notebook does, and the reverse. A copy refuses the volume's too.
+    fn share_revocations(&self, line: Line) -> io::Result<()> {
+        let (shared, revocations) = (&mut *self.revoked.lock(), self.env.revocations());
+        if shared.is_none_or(|(last, _)| last != line) {
+            for line in [Line::of(line.volume, None), line] {
+                revocations.add(self.notebook.revoked(line)?);
+            }
+            *shared = Some((line, 0));
+        }
+        if *shared != Some((line, revocations.count())) {
+            let keys = revocations.all();
+            self.notebook.note_revoked(line, &keys)?;
+            *shared = Some((line, keys.len()));
+        }
+        Ok(())
+    }
+
     /// Writes `note`, unless `objection` finds one in the notes. It looks again afterwards.
     fn write(
         &self,
@@ -87,6 +113,7 @@ impl Inner {
         if let Some(objection) = objection(&notes) {
             return Ok(Some(objection));
         }
+        self.share_revocations(line)?;
         self.notebook.write(line, &Notes::from_iter(notes).extend(note))?;
         self.is_dirty.store(true, SeqCst);
         Ok(objection(&self.notebook.read(line)?))
@@ -103,7 +130,7 @@ impl Inner {
 
 impl Witness {
     pub fn new(env: &Env, notebook: Arc<dyn Notebook>, member: Member, copy: Option<String>) -> Self {
-        let (writing, is_dirty, open_call, report) = Default::default();
+        let (writing, is_dirty, open_call, report, revoked) = Default::default();
         Self(Arc::new(Inner {
             env: env.clone(),
             notebook,
@@ -113,6 +140,7 @@ impl Witness {
             is_dirty,
             open_call,
             report,
+            revoked,
         }))
     }
 

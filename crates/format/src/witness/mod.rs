@@ -161,3 +161,9 @@ pub fn old_disk(reason: impl fmt::Display) -> String {
         "this disk is old: {reason}. Put the latest back, or give up everything since: shoal claim restore"
     )
 }
+
+/// The reason why a disk of this copy is refused. Without `--copy`, the restore that it advises would replace the volume.
+pub fn advice_for(copy: Option<&Fork>, why: String) -> String {
+    const RESTORE: &str = "shoal claim restore";
+    copy.map(|copy| why.replace(RESTORE, &format!("{RESTORE} --copy {}", copy.name))).unwrap_or(why)
+}

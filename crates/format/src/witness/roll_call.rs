@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, old_disk,
-    why_other_line,
+    Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, advice_for,
+    old_disk, why_other_line,
 };
 use crate::reservation::{Progress, Written};
 
@@ -251,7 +251,7 @@ impl RollCall {
         if !kind.overrules() {
             let objector = present.clone().find(|report| report.stance == Stance::SawMore);
             if let Some(why) = self.why_disproved().or_else(|| objector.and_then(why_old)) {
-                return Err(why);
+                return Err(advice_for(copy, why));
             }
         }
         // The members of another line know nothing of this one.
@@ -261,7 +261,7 @@ impl RollCall {
             };
             if self.absent().any(|(id, member)| !is_named(id, member)) {
                 let verb = if kind.overrules() { "restore" } else { "latest" };
-                return Err(self.waiting_for_absent(verb));
+                return Err(advice_for(copy, self.waiting_for_absent(verb)));
             }
         }
         let timelines = present.clone().map(|report| report.timeline);
@@ -300,6 +300,7 @@ impl RollCall {
         let mut counted =
             present.clone().filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
         let why = present.clone().find_map(why_old).or_else(|| self.why_disproved());
+        let why = why.map(|why| advice_for(self.next_copy(), why));
         let why = why.or_else(|| counted.clone().find_map(why_doubted));
         let why = why.or_else(|| counted.clone().find_map(why_unable));
         let closed = |why: &str| format!("the volume is closed: {why}");

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Disk, Error, Result, Volume, read_label, read_signpost};
+use shoal_disk::{Access, Error, Result, Volume, is_same, read_label, read_signpost};
 use shoal_env::{Env, Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::record::Record;
@@ -167,20 +167,6 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     try_join_all(LABEL_OFFSETS.map(|offset| disk.write(offset, superblock::seal(&label).into()))).await?;
     disk.flush().await?;
     Ok(Some(label))
-}
-
-/// Whether these are two ways to one disk. A store's history changes as it restarts, so a difference counts only once
-/// both have been asked again, and neither has changed.
-pub(super) async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
-    let mut before = None;
-    loop {
-        let now = (ours.history(), offered.history());
-        if now.0 == now.1 || before.replace(now) == Some(now) {
-            return Ok(now.0 == now.1);
-        }
-        ours.lead().await?;
-        offered.lead().await?;
-    }
 }
 
 /// Brings the table of disks into line with the labels and signposts.

@@ -1,11 +1,9 @@
 //! Points a signpost at the address under which its disk was named, if the disk is no longer where it leads.
 //! That is so after the disk has moved, and in a new copy, whose signposts lead to its original's disks.
 
-use shoal_disk::{Access, Result, Volume};
+use shoal_disk::{Access, Result, Volume, is_same};
 use shoal_format::DiskAddr;
 use shoal_format::superblock::{self, SIGNPOST_OFFSETS, Signpost};
-
-use super::adding::is_same;
 
 /// For the leader, before it follows `signpost`. Nodes follow one only after a leader has.
 pub async fn redirect(volume: &Volume, signpost: Signpost) -> Result<Signpost> {
@@ -18,7 +16,7 @@ pub async fn redirect(volume: &Volume, signpost: Signpost) -> Result<Signpost> {
         return Ok(signpost);
     }
     // This server may only have a name of its own for it, which is no use to others.
-    if let Some(former) = device.neighbour(&signpost.address)
+    if let Some(former) = device.neighbour(&signpost)
         && let Ok(former) = former.open(Access::Observer).await
         && is_same(&*named, &*former).await == Ok(true)
     {

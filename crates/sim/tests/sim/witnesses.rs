@@ -41,7 +41,7 @@ async fn try_disk(
 ) -> bool {
     let copy = matches!(kind, Some(ClaimKind::Copy(_))).then_some(DRILL);
     it.strike_all(Blow::Kill);
-    it.start_store(store, disk);
+    it.start_store_for(store, disk, copy);
     servers.iter().for_each(|server| it.start_server(*server, store, copy));
     if let Some(kind) = kind {
         assert!(!it.serves(store, copy).await, "it is served without its claim");
@@ -244,7 +244,7 @@ async fn wander(it: &Estate, tally: &[Cell<u64>; 3]) {
                 let kind = [Latest, Latest, Restore, drill(it)].choose(&mut random).unwrap().clone();
                 let copy = if kind == Latest { copy } else { (kind != Restore).then_some(DRILL) };
                 it.strike_all(Blow::Kill);
-                it.start_store(store, disk);
+                it.start_store_for(store, disk, copy);
                 start_all(copy);
                 it.world.sleep(SECOND).await;
                 let is_cut_short = random.random_ratio(1, 4);
