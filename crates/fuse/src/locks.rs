@@ -7,7 +7,8 @@
 //!
 //! A `RELEASE` comes after its `close` has returned, and the kernel may by then have given the description's
 //! number to a new one. So no call on a file's locks is made until the closes before it have taken effect.
-//! A description that is mapped ends only with its twin's `RELEASE` (`pages/twins.rs`).
+//! A description that is mapped ends only with its twin's `RELEASE` (`pages/twins.rs`). Its number is free from its
+//! `close` on, so whoever has that next goes by an alias.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -41,7 +42,10 @@ pub struct Locks {
     twins: Arc<Twins>,
     /// The thread that reads requests, once there has been a lock.
     reader: OnceLock<i32>,
-    handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
+    /// For each owner, its last handle, and the kernel's number for it.
+    handles: Mutex<BTreeMap<LockOwner, (FileHandle, u64)>>,
+    /// Our ids for the kernel's numbers that a mapped description has had before. They last as long as the inode.
+    aliases: Mutex<BTreeMap<LockOwner, u64>>,
     /// By file and handle.
     ending: Mutex<BTreeMap<(Ino, u64), Ended>>,
     /// Dropping the sender interrupts the wait.
@@ -57,6 +61,10 @@ pub fn fcntl_owner(file: INodeNo, fuser::LockOwner(id): fuser::LockOwner) -> Loc
 /// No handle is ever given out twice, unlike the kernel's numbers for descriptions.
 pub fn flock_owner(file: INodeNo, FileHandle(id): FileHandle) -> LockOwner {
     LockOwner { ino: Ino(file.0), family: Family::Flock, id }
+}
+
+fn owners_of(ino: Ino) -> RangeInclusive<LockOwner> {
+    LockOwner { ino, family: Family::Flock, id: 0 }..=LockOwner { ino, family: Family::Fcntl, id: u64::MAX }
 }
 
 /// A lock as the kernel asks for it, with its last byte included.
@@ -87,10 +95,20 @@ fn is_busy(thread: i32) -> bool {
 
 impl Locks {
     pub fn attach(node: &Node, entrance: Arc<Entrance>, twins: Arc<Twins>) -> Arc<Self> {
-        let (background, reader, handles, ending, waits, probing) = Default::default();
+        let (background, reader, handles, aliases, ending, waits, probing) = Default::default();
         let env = node.env().clone();
-        let locks =
-            Arc::new(Self { background, env, entrance, twins, reader, handles, ending, waits, probing });
+        let locks = Arc::new(Self {
+            background,
+            env,
+            entrance,
+            twins,
+            reader,
+            handles,
+            aliases,
+            ending,
+            waits,
+            probing,
+        });
         let ours = locks.clone();
         node.attach_lock_owners(move |ino| {
             let locks = ours.clone();
@@ -133,9 +151,14 @@ impl Locks {
         self.ended(ino).await;
     }
 
+    /// Whom the kernel means by this now.
+    fn owner(&self, named: LockOwner) -> LockOwner {
+        self.aliases.lock().get(&named).map_or(named, |&id| LockOwner { id, ..named })
+    }
+
     pub async fn test(&self, node: &Node, lock: FileLock) -> Result<Option<FileLock>> {
         self.settle(lock.owner.ino).await;
-        node.test_lock(lock).await
+        node.test_lock(FileLock { owner: self.owner(lock.owner), ..lock }).await
     }
 
     /// `wait` is the request, if it may wait. The `lock` may take time to work out.
@@ -150,10 +173,10 @@ impl Locks {
         let settling = pin!(async {
             let lock = lock.await?;
             self.settle(lock.owner.ino).await;
-            Ok::<_, Error>(lock)
+            Ok::<_, Error>((lock.owner.id, FileLock { owner: self.owner(lock.owner), ..lock }))
         });
         if kind == LockType::Unlock {
-            let lock = settling.await?;
+            let (_, lock) = settling.await?;
             return node.unlock(lock.owner, lock.bytes).await;
         }
         self.reader.get_or_init(|| nix::unistd::gettid().as_raw());
@@ -162,21 +185,21 @@ impl Locks {
         wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));
         let taking = async {
             if wait.is_none() {
-                let lock = settling.await?;
+                let (number, lock) = settling.await?;
                 let owner = lock.owner;
-                return node.try_lock(lock, user).await.map(|()| owner);
+                return node.try_lock(lock, user).await.map(|()| (owner, number));
             }
-            let lock = match select(settling, &mut interrupted).await {
+            let (number, lock) = match select(settling, &mut interrupted).await {
                 Either::Left((lock, _)) => lock?,
                 Either::Right(_) => return Err(Error::Interrupted),
             };
             let owner = lock.owner;
-            node.lock(lock, user, interrupted.map(drop)).await.map(|()| owner)
+            node.lock(lock, user, interrupted.map(drop)).await.map(|()| (owner, number))
         };
         let taken = taking.await;
         wait.map(|RequestId(request)| self.waits.lock().remove(&request));
-        let owner = taken?;
-        self.handles.lock().insert(owner, by);
+        let (owner, number) = taken?;
+        self.handles.lock().insert(owner, (by, number));
         node.catch_up().await
     }
 
@@ -185,8 +208,24 @@ impl Locks {
     }
 
     pub async fn flush(&self, node: &Node, process: LockOwner) -> Result<()> {
+        let process = self.owner(process);
         self.handles.lock().remove(&process);
         node.unlock(process, FileLock::WHOLE_FILE).await
+    }
+
+    /// For a description that is closed, and keeps its locks while it is mapped. No handle is given out twice, so it serves as the alias.
+    pub fn note_lingering(&self, ino: Ino, handle: FileHandle) {
+        for (owner, &(by, id)) in self.handles.lock().range(owners_of(ino)) {
+            if by == handle && owner.family == Family::Fcntl {
+                self.aliases.lock().insert(LockOwner { id, ..*owner }, handle.0);
+            }
+        }
+    }
+
+    /// The kernel has freed these inodes.
+    pub fn forget(&self, inos: &[Ino]) {
+        let mut aliases = self.aliases.lock();
+        inos.iter().for_each(|ino| aliases.extract_if(owners_of(*ino), |_, _| true).for_each(drop));
     }
 
     /// For a thread that reads requests. Gives the work of ending the handle's locks, if it has any.
@@ -196,9 +235,8 @@ impl Locks {
         ino: Ino,
         handle: FileHandle,
     ) -> Option<impl Future<Output = ()> + use<>> {
-        let first = LockOwner { ino, family: Family::Flock, id: 0 };
-        let of_file = first..=LockOwner { ino, family: Family::Fcntl, id: u64::MAX };
-        let owners: Vec<_> = self.handles.lock().extract_if(of_file, |_, by| *by == handle).collect();
+        let owners: Vec<_> =
+            self.handles.lock().extract_if(owners_of(ino), |_, (by, _)| *by == handle).collect();
         if owners.is_empty() {
             return None;
         }

@@ -376,6 +376,7 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
+        self.locks.forget(&gone);
         self.lent_names.forget(&gone);
         self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);

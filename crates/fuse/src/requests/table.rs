@@ -258,7 +258,9 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let _under_way = self.mounted.locks.background.begin();
-        if !self.mounted.close(ino(file), handle) {
+        if self.mounted.close(ino(file), handle) {
+            self.mounted.locks.note_lingering(ino(file), handle);
+        } else {
             self.end_description(ino(file), handle);
         }
         reply.ok();
