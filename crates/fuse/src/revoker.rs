@@ -138,7 +138,7 @@ impl Revoker {
             let lent = twins.of_file(ino).filter(|_| side == Side::Twin);
             let pins = mounted.get().and_then(Weak::upgrade).map(|mounted| mounted.pins.clone());
             let twin = lent.as_ref().and_then(|lent| lent.file());
-            let _lent_meanwhile = lent.as_ref().map(|lent| lent.invalidations.clone());
+            let _lent_meanwhile = lent.as_ref().map(|lent| lent.uses.clone());
             let _dropping = pins.zip(twin).map(|(pins, twin)| pins.before_invalidating(ino, &twin));
             let (connection, inode) = match (side, lent) {
                 (Side::Visible, _) => (visible, ino),

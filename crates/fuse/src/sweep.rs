@@ -26,7 +26,7 @@ use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_node::Side;
 
-use crate::pages::hidden::FIRST_TWIN;
+use crate::pages::hidden::{BATCH, FIRST_TWIN};
 use crate::pages::pinned::{Rescuer, Sweeping};
 use crate::revoker::{NO_PAGES, invalidate};
 
@@ -73,9 +73,8 @@ impl Connections {
         connection.is_some_and(|connection| invalidate(connection, ino, from, len).is_ok())
     }
 
-    /// Every twin that there is. One that couldn't be made leaves a gap in their numbers.
+    /// Every twin that there is.
     pub fn twins(&self) -> Vec<Inode> {
-        const BATCH: u64 = 1024;
         let found = |first| {
             let twins = (first..first + BATCH).map(Inode::Twin);
             Vec::from_iter(twins.filter(|twin| self.invalidate(*twin, NO_PAGES, 0)))

@@ -214,10 +214,12 @@ impl Mounted {
 
     fn take_twin_back(&self, lent: &Arc<Lent>) -> bool {
         self.twins.take_back(lent, || {
-            if lent.file().is_none() {
+            if Arc::strong_count(&lent.uses) > 1 {
+                return false;
+            } else if lent.file().is_none() {
                 return true;
             }
-            let is_empty = !self.node.has_twin_pages(lent.ino) && Arc::strong_count(&lent.invalidations) == 1;
+            let is_empty = !self.node.has_twin_pages(lent.ino);
             if is_empty {
                 self.pins.unmapped(lent.ino);
                 self.revoker.page_readers.forget((lent.ino, Side::Twin));

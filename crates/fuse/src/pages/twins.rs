@@ -4,13 +4,13 @@
 //! mount's `RELEASE` comes at the last `close`, and the hidden mount's once the mappings have gone too. A description
 //! *lingers* in between.
 //!
-//! Invariant: a twin that isn't lent has no pages.
+//! Invariant: a twin that has had a fault is never lent to another file. Once its file has let it go, its requests fail, and it is freed.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::fast::FixedState;
 use fuser::FileHandle;
@@ -22,7 +22,7 @@ use shoal_node::{Error, Result};
 use tracing::warn;
 
 use super::Creator;
-use super::hidden::{FIRST_TWIN, Hidden};
+use super::hidden::{Hidden, Twin};
 use super::pinned::{Dropping, Stowed};
 
 #[derive(Default)]
@@ -36,18 +36,12 @@ pub struct Twins {
 
 #[derive(Default)]
 struct Table {
-    made: u64,
+    /// These have never had a fault.
     idle: Vec<Twin>,
     loans: HashMap<Ino, Loan, FixedState>,
     by_number: HashMap<u64, Ino, FixedState>,
     /// The plain opens that the kernel may have yet to finish. Their files have no loan.
     plain: HashMap<Ino, Creator, FixedState>,
-}
-
-#[derive(Clone, Copy)]
-struct Twin {
-    number: u64,
-    backing: u32,
 }
 
 struct Loan {
@@ -74,9 +68,17 @@ pub struct Lent {
     pub dropping: Mutex<Option<Dropping>>,
     /// While we are in a `write` to it, which takes its inode's lock.
     pub is_being_written: AtomicBool,
-    /// Each call that is invalidating its pages has a copy. One can outlast its purpose, and must hit no other file.
-    pub invalidations: Arc<()>,
+    /// Each fault has a copy, and each call that is invalidating its pages. The file keeps it meanwhile.
+    pub uses: Arc<()>,
     is_unused: AtomicBool,
+    /// Where it goes in the end, from its first fault on.
+    retirement: OnceLock<mpsc::Sender<Twin>>,
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.retirement.get().inspect(|retirement| _ = retirement.send(self.twin));
+    }
 }
 
 impl Lent {
@@ -106,7 +108,7 @@ impl Table {
     fn provide(&mut self, ino: Ino) -> bool {
         if !self.loans.contains_key(&ino) {
             let Some(twin) = self.idle.pop() else { return false };
-            let (file, opening, last_write, dropping, is_being_written, invalidations, is_unused) =
+            let (file, opening, last_write, dropping, is_being_written, uses, is_unused, retirement) =
                 Default::default();
             let lent = Arc::new(Lent {
                 ino,
@@ -116,8 +118,9 @@ impl Table {
                 last_write,
                 dropping,
                 is_being_written,
-                invalidations,
+                uses,
                 is_unused,
+                retirement,
             });
             let (open, opening, mappable, lingering) = Default::default();
             self.loans.insert(ino, Loan { lent, open, opening, mappable, lingering });
@@ -144,11 +147,8 @@ fn failure(error: io::Error) -> Error {
 
 impl Twins {
     /// Comes before any file is opened. Without it no file has a twin.
-    pub fn start(&self, hidden: Hidden, backing: u32) {
+    pub fn start(&self, hidden: Hidden) {
         self.hidden.get_or_init(|| hidden.into());
-        let table = &mut *self.table.lock();
-        table.idle.push(Twin { number: FIRST_TWIN, backing });
-        table.made = 1;
     }
 
     pub fn hidden(&self) -> Option<&Arc<Hidden>> {
@@ -161,6 +161,14 @@ impl Twins {
 
     pub fn by_number(&self, twin: u64) -> Option<Arc<Lent>> {
         self.table.lock().loan_of(twin).map(|loan| loan.lent.clone())
+    }
+
+    /// For each fault, as it arrives. Also gives a copy of [`Lent::uses`].
+    pub fn begin_fault(&self, twin: u64) -> Option<(Arc<Lent>, Arc<()>)> {
+        let (hidden, mut table) = (self.hidden()?, self.table.lock());
+        let lent = &table.loan_of(twin)?.lent;
+        lent.retirement.get_or_init(|| hidden.retirements.clone());
+        Some((lent.clone(), lent.uses.clone()))
     }
 
     /// False if this creator must have a twin after all.
@@ -199,8 +207,7 @@ impl Twins {
             if let Some(creator) = table.plain.get(&ino) {
                 return Some(Ok(Err(*creator)));
             } else if !table.provide(ino) {
-                table.made += 1;
-                return Some(Err(FIRST_TWIN + table.made - 1));
+                return Some(Err(hidden.clone()));
             }
             let loan = table.loans.get_mut(&ino).filter(|loan| !loan.opening.contains_key(&thread))?;
             loan.open.insert(handle.0);
@@ -209,12 +216,12 @@ impl Twins {
             Some(Ok(Ok(loan.lent.twin.backing)))
         };
         loop {
-            let (hidden, number) = match self.opened.until(try_lending).await {
+            let hidden = match self.opened.until(try_lending).await {
                 Ok(backing) => return Ok(backing.map(Some)),
-                Err(number) => (hidden.clone(), number),
+                Err(hidden) => hidden,
             };
-            let backing = env.blocking(move || hidden.register(number)).await.map_err(failure)?;
-            self.table.lock().idle.push(Twin { number, backing });
+            let twin = env.blocking(move || hidden.make_twin()).await.map_err(failure)?;
+            self.table.lock().idle.push(twin);
         }
     }
 
@@ -291,7 +298,7 @@ impl Twins {
         }
         table.loans.remove(&lent.ino);
         table.by_number.remove(&lent.number());
-        table.idle.push(lent.twin);
+        table.idle.extend(lent.retirement.get().is_none().then_some(lent.twin));
         true
     }
 

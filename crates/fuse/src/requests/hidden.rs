@@ -65,6 +65,10 @@ impl Filesystem for HiddenRequests {
         }
     }
 
+    fn forget(&self, _: &Request, INodeNo(twin): INodeNo, _: u64) {
+        self.requests.mounted.twins.hidden().inspect(|hidden| hidden.note_forgotten(twin));
+    }
+
     fn getattr(&self, _: &Request, twin: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(FOR_EVER, &attr(twin));
     }
@@ -103,10 +107,15 @@ impl Filesystem for HiddenRequests {
         &self, request: &Request, twin: INodeNo, by: FileHandle, offset: u64, len: u32, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyData,
     ) {
-        let (lent, thread, bytes) = (self.lent(twin), request.pid(), offset..offset + u64::from(len));
+        let (thread, bytes) = (request.pid(), offset..offset + u64::from(len));
+        let Some((lent, in_use)) = self.requests.mounted.twins.begin_fault(twin.0) else {
+            return reply.error(Errno::ESTALE);
+        };
         let requests = self.requests.for_read(len as usize).ahead_if(true);
-        answer!(requests, reply, |fs| fs.fault(&*lent?, thread, bytes, writes(by)).await,
-            |parts| send_parts(reply, &parts));
+        answer!(requests, reply, |fs| fs.fault(&lent, thread, bytes, writes(by)).await, |parts| {
+            send_parts(reply, &parts);
+            drop(in_use);
+        });
     }
 
     fn write(

@@ -53,7 +53,7 @@ impl Requests {
     pub fn offer_mappings(&self, connection: BorrowedFd) {
         let Mounted { twins, terms, .. } = &*self.mounted;
         match Hidden::start(self, connection) {
-            Ok((hidden, backing)) => twins.start(hidden, backing),
+            Ok(hidden) => twins.start(hidden),
             Err(error) => {
                 debug!(%error, "can't pass mappings through to a hidden mount");
                 return warn!(

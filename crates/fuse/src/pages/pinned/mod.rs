@@ -240,7 +240,7 @@ impl Pins {
         self.try_with(ino, |it| it.forget_from(size.div_ceil(page_size())));
     }
 
-    /// Comes after the twin's last drop, and before it goes to another file.
+    /// Comes after the twin's last drop, as its file lets it go.
     pub fn unmapped(&self, ino: Ino) {
         self.find_orphans(ino, 0..0);
         self.with(ino, |it| it.note_unmapped(self.now()));

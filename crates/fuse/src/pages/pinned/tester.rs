@@ -17,6 +17,7 @@ use std::time::Duration;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rangemap::RangeSet;
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use super::line::{receive, receive_file, send, send_files};
 use super::references::{Page, References, absent, page_size, runs};
@@ -60,6 +61,7 @@ enum Job {
 pub struct Tester {
     line: UnixStream,
     pub process: u32,
+    pidfd: OwnedFd,
 }
 
 impl Tester {
@@ -70,8 +72,15 @@ impl Tester {
         // There is nothing to wait for if whoever started us had `SIGCHLD` ignored.
         let _ = tester.spawn()?.wait();
         drop(tester);
-        let process = receive(&mut line)?;
-        Ok(Self { line, process })
+        let process: u32 = receive(&mut line)?;
+        let pid = Pid::from_raw(process as i32).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Self { line, process, pidfd: pidfd_open(pid, PidfdFlags::empty())? })
+    }
+
+    /// Ends it in the middle of its job. Gives its `pidfd`.
+    pub fn kill(self) -> OwnedFd {
+        let _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
+        self.pidfd
     }
 
     /// Comes before each job. Until then the last one may be causing write-backs, which take references.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use super::references::References;
 use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
 use super::{Notices, Pins, Stowed};
+use crate::last_requests::is_readable;
 use crate::pages::faults::{EVERYTHING, write_back};
 use crate::warden::Lease;
 
@@ -32,6 +33,8 @@ pub struct Testing {
     one_is_free: Condvar,
     /// The threads and processes whose reads of twins must fail, since they want only what is cached.
     own: Mutex<BTreeSet<u32>>,
+    /// The testers that have been killed, with their `pidfd`s. Their reads fail too, until they have gone.
+    dying: Mutex<Vec<(u32, OwnedFd)>>,
 }
 
 #[derive(Default)]
@@ -42,7 +45,24 @@ struct Testers {
 
 impl Testing {
     pub fn is_own(&self, thread: u32) -> bool {
-        self.own.lock().contains(&thread)
+        let mut dying = self.dying.lock();
+        dying.retain(|(_, pidfd)| !is_readable(pidfd.as_fd(), Duration::ZERO));
+        dying.iter().any(|(process, _)| *process == thread) || self.own.lock().contains(&thread)
+    }
+
+    /// Kills the tester if `call` fails, or it would go on with a job that nobody waits for.
+    fn try_on<T>(
+        &self,
+        mut tester: Tester,
+        call: impl FnOnce(&mut Tester) -> io::Result<T>,
+    ) -> io::Result<(T, Tester)> {
+        match call(&mut tester) {
+            Ok(found) => Ok((found, tester)),
+            Err(error) => {
+                self.dying.lock().push((tester.process, tester.kill()));
+                Err(error)
+            }
+        }
     }
 
     pub fn as_own_thread<T>(&self, call: impl FnOnce() -> T) -> T {
@@ -67,9 +87,9 @@ impl Testing {
         testers.busy += 1;
         let idle = testers.idle.pop();
         drop(testers);
-        let ready = |mut tester: Tester| tester.wait_until_idle(patience).map(|()| tester);
+        let ready = |tester| self.try_on(tester, |it| it.wait_until_idle(patience)).map(|((), it)| it);
         let tester = idle.and_then(|it| ready(it).ok()).map_or_else(|| ready(Tester::start()?), Ok);
-        let outcome = tester.and_then(|mut it| Ok((call(&mut it)?, it)));
+        let outcome = tester.and_then(|it| self.try_on(it, call));
         let mut testers = self.testers.lock();
         testers.busy -= 1;
         self.one_is_free.notify_one();
