@@ -153,9 +153,9 @@ enum Order {
     Dismiss,
 }
 
-/// The node's end. The signal is raised once the warden has died.
+/// The node's end. The signal is raised once the warden has died. The last mutex is held through a dismissal.
 #[derive(Default)]
-pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal, OnceLock<Arc<Notices>>);
+pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal, OnceLock<Arc<Notices>>, Mutex<()>);
 
 struct Post {
     process: Child,
@@ -344,9 +344,9 @@ impl Warden {
         self.1.when(|| self.has_died()).await;
     }
 
-    /// `None` while it may be making files endless, or is about to. Otherwise, how often it may have done so.
+    /// `None` while it may be making files endless, or is about to, as it does when it is dismissed. Otherwise, how often it may have done so.
     pub fn lapses(&self) -> Option<u64> {
-        let Some(post) = &*self.0.lock() else { return Some(0) };
+        let Some(post) = &*self.0.lock() else { return self.notices().is_none().then_some(0) };
         let is_early =
             since_boot(RealHost::now()) + (post.lease.deadline - post.lease.ends) < post.lease.ends;
         (is_early && post.renewed_late.is_none()).then_some(post.lapses)
@@ -434,6 +434,7 @@ impl Warden {
 
     /// Has it drop what the kernel has left, and end the mount if that hasn't ended.
     pub fn dismiss(&self) {
+        let _until_it_has_ended = self.3.lock();
         // Waiting closes its input.
         let post = self.0.lock().take();
         post.as_ref().inspect(|post| outside::note_warden(post.process.id(), false));
