@@ -3,11 +3,14 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, LockType, WriteFlags};
-use futures::future::select;
+use futures::channel::oneshot;
+use futures::future::{OptionFuture, select};
+use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Place, Reader, Result, Side};
 
@@ -21,6 +24,8 @@ use crate::warden::Lease;
 
 /// How soon a read that may be in a drop's way finds that out.
 const GIVING_WAY: Duration = Duration::from_millis(2);
+/// For the stores of a mount that has been aborted, however long a lease is.
+const LAST_SAVING: Duration = Duration::from_secs(5);
 
 impl Mounted {
     pub async fn read(
@@ -134,6 +139,21 @@ impl Mounted {
         self.collect_all().await;
         self.node.sync().await?;
         self.held.check_all()
+    }
+
+    /// Once the connection has been aborted, the saving may need drops that can't be made. It is then waited for only
+    /// briefly, and ends after the cache has been abandoned. The node syncs again as it leaves.
+    pub async fn save_before_ending(self: &Arc<Self>) {
+        let (mounted, env, (saving, mut saved)) = (self.clone(), self.node.env(), oneshot::channel::<()>());
+        env.detach(Lane::Prompt, async move {
+            mounted.collect_all().await;
+            OptionFuture::from(mounted.held.last()).await;
+            let _ = mounted.node.sync().await;
+            drop(saving);
+        });
+        let patience = LAST_SAVING.min(self.node.lease().1 / 2);
+        let is_cut_off = || self.revoker.entrance.side_door.get().is_none_or(|door| door.has_ended());
+        while env.timeout(patience, &mut saved).await.is_err() && !is_cut_off() {}
     }
 
     /// Any later sync then saves the file's stores. Closing a descriptor also ends its process's locks.

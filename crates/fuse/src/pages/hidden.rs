@@ -83,8 +83,12 @@ impl Hidden {
         let abort = attach::open_abort(identity.device)?;
         let session = crate::serve(HiddenRequests::new(requests, background.clone()), connection)?;
         let connection = Arc::new(session.as_fd().try_clone_to_owned()?.into());
-        let notifier = session.notifier();
-        std::thread::Builder::new().name("pages".into()).spawn(move || session.run())?;
+        let (notifier, warden) = (session.notifier(), requests.mounted().warden.clone());
+        std::thread::Builder::new().name("pages".into()).spawn(move || {
+            let _ = session.run();
+            // No mapped page can be dropped any more, so the visible mount must end too.
+            warden.dismiss();
+        })?;
         if let Err(error) = attach::limit_dirty_pages(identity) {
             debug!(%error, "can't limit the mount's dirty pages");
         }

@@ -82,9 +82,7 @@ impl Filesystem for Requests {
 
     /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
     fn destroy(&self) {
-        block_on(self.mounted.collect_all());
-        self.mounted.held.last().map(block_on);
-        let _ = block_on(self.mounted.node.sync());
+        block_on(self.mounted.save_before_ending());
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {

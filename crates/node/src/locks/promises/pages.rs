@@ -431,6 +431,12 @@ impl Node {
             for key in Vec::from_iter(state.promises.dirty_within(&range::all())) {
                 state.end_unpinning(&key);
             }
+            let going = state.promises.made.iter().filter(|(_, promise)| promise.stage != Stage::Kept);
+            for key in Vec::from_iter(going.map(|(key, _)| key.clone())) {
+                state.take_back(&key);
+            }
+            state.signals.progress.raise();
+            state.answer_recalls();
         });
     }
 }

@@ -88,7 +88,12 @@ impl State {
     pub(super) fn take_back(&mut self, key: &Key) {
         let (has_lease, promises, ino) = (self.has_lease(self.env.now()), &mut self.promises, key.ino);
         if promises.is_abandoned {
-            promises.made.remove(key);
+            if side_of(key) == Some(Side::Twin) && promises.pages.has(ino, &PageUse::WritingBack) {
+                promises.made.entry(key.clone()).and_modify(|promise| promise.is_dropped = true);
+            } else {
+                promises.made.remove(key);
+            }
+            return;
         }
         let (Some(promise), true) = (promises.made.get_mut(key), promises.cache.is_some()) else { return };
         let side = side_of(key);
