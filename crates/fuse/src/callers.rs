@@ -237,8 +237,14 @@ fn string_at(thread: u32, mut from: u64) -> Option<Vec<u8>> {
     None
 }
 
+fn has_name(path: &[u8], name: &[u8]) -> bool {
+    path.split(|&byte| byte == b'/').any(|it| it == name)
+}
+
 /// False if it is seen to be looking at or changing a name, by paths that have no `..`. Like [`path`], it is only a guess.
-pub fn may_climb(thread: u32) -> bool {
+///
+/// It is in a directory that is called `here`. An absolute path without that name has led there by a link, which may go on.
+pub fn may_climb(thread: u32, here: &[u8]) -> bool {
     let Some((call, arguments)) = own_call_of(thread) else { return true };
     let places = match call {
         libc::SYS_renameat2 | libc::SYS_linkat => vec![1, 3],
@@ -250,7 +256,7 @@ pub fn may_climb(thread: u32) -> bool {
         libc::SYS_symlinkat => vec![2],
         _ => Vec::from_iter(place_of_path(call).map(|(place, _)| place)),
     };
-    let climbs = |path: Vec<u8>| path.split(|&byte| byte == b'/').any(|name| name == b"..");
+    let climbs = |path: Vec<u8>| has_name(&path, b"..") || path.starts_with(b"/") && !has_name(&path, here);
     places.is_empty() || places.iter().any(|&place| string_at(thread, arguments[place]).is_none_or(climbs))
 }
 

@@ -75,6 +75,8 @@ struct Thread {
     hidden: Vec<Ino>,
     /// It has been told this directory's permissions, and has looked nothing up since (`gates`).
     passing: Option<Ino>,
+    /// Since it last changed a name, it has found a symbolic link, which may lead to a `..`.
+    has_found_link: bool,
     last: Instant,
 }
 
@@ -103,6 +105,7 @@ impl Sightings {
         let tables = &mut *self.0.lock();
         let thread = tables.thread(asker, now);
         thread.passing = None;
+        thread.has_found_link |= found.is_some_and(|it| it.file_type == FileType::Symlink);
         // The kernel asks twice for a name that has changed.
         let is_repeated =
             thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, ..)| is(at, dir, name));
@@ -121,6 +124,10 @@ impl Sightings {
         let thread = tables.thread(asker, now);
         thread.last_asked = now;
         (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
+    }
+
+    pub fn has_found_link(&self, asker: Asker) -> bool {
+        self.0.lock().threads.get(&key(asker)).is_some_and(|thread| thread.has_found_link)
     }
 
     pub fn note_passing(&self, asker: Asker, dir: Ino) {
@@ -207,7 +214,7 @@ impl Sightings {
         let threads = &mut self.0.lock().threads;
         let thread = threads.get_mut(&key(asker))?;
         (thread.in_a_row, thread.is_renaming, thread.asked_about) = (0, false, [None; 2]);
-        thread.refused = None;
+        (thread.refused, thread.has_found_link) = (None, false);
         thread.found.remove(thread.found.iter().position(|(place, ..)| is(place, dir, name))?)?.1
     }
 }

@@ -69,7 +69,9 @@ impl Mounted {
         }
         self.sightings.note_failure(asker);
         // Any other call that has locked the directory may be in our way too.
-        let may_climb = self.node.env().blocking(move || callers::may_climb(asker.thread)).await;
+        let here = self.known.place(ino).map(|(_, name)| name).unwrap_or_default();
+        let may_climb = self.sightings.has_found_link(asker)
+            || self.node.env().blocking(move || callers::may_climb(asker.thread, &here)).await;
         let is_spared = !may_climb && self.sightings.may_hold_lock(asker, Some(ino));
         let is_in_place = !is_spared && Box::pin(self.put_in_place(ino, asker.thread)).await;
         if is_in_place || !may_climb {
