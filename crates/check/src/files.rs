@@ -43,6 +43,7 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
                 found!(tally.problems, Structure, "the item {key:?} is wrong: {why}");
             }
             tally.problems.affect_if_more_than(known, ino);
+            file.has_target |= key.kind == Kind::Xattr && *key.rest == *pieces::TARGET_XATTR;
             if key.kind == Kind::Span {
                 data.keep_up(&mut tally.problems).await?;
             }
@@ -73,6 +74,7 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
 #[derive(Default)]
 struct File {
     ino: Ino,
+    has_target: bool,
     inode: Option<Inode>,
     links: u64,
     subdirectories: i64,
@@ -296,6 +298,13 @@ impl File {
             inline <= size,
             Inode,
             "inode {ino} has {inline} bytes inline, past its size of {size}"
+        );
+        let lacks_target = inode.file_type == FileType::Symlink && inode.nlink > 0 && inline == 0 && size > 0;
+        demand!(
+            problems,
+            !lacks_target || self.has_target || inode.xattrs.get(pieces::TARGET_XATTR).is_some(),
+            Inode,
+            "the symbolic link {ino} has no target"
         );
         let one_place = inline == 0 || held == 0 || inode.trimming;
         demand!(problems, one_place, Inode, "inode {ino} has both inline data and spans");

@@ -127,7 +127,9 @@ pub async fn check_with(
     for snapshot in Vec::from_iter(snapshots.live()) {
         let image = snapshots::image(&volume, snapshot, &mut problems).await?;
         if let Some(state) = image.filter(|_| limits.reads_snapshots) {
-            let report = check_state(subject(state), Problems::new(limits.listed)).await?;
+            let mut own = Problems::new(limits.listed);
+            state::list_damage(&state.catalog.clone().retrying_damage(), &mut own);
+            let report = check_state(subject(state), own).await?;
             for Problem { kind, what } in report.problems {
                 problems.add(kind, format_args!("in snapshot {:?}: {what}", snapshot.name));
             }

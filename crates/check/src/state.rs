@@ -66,20 +66,25 @@ fn check_catalog(catalog: &Catalog, problems: &mut Problems) {
     }
 }
 
+/// The keys for which readers get an error without trying.
+pub fn list_damage(catalog: &Catalog, problems: &mut Problems) {
+    for damage in catalog.main.shards.iter().flat_map(|shard| &shard.damage) {
+        let fate = if damage.is_given_up { "were lost to" } else { "are waiting for" };
+        for KeyRange { start, end } in &damage.keys {
+            found!(
+                problems,
+                Lost,
+                "the items from {start:?} up to {end:?} {fate} the damaged block at {:?}",
+                damage.block
+            );
+        }
+    }
+}
+
 fn check_shards(catalog: &Catalog, problems: &mut Problems) {
+    list_damage(catalog, problems);
     let mut unmerged_bytes = 0u64;
     for shard in &*catalog.main.shards {
-        for damage in &shard.damage {
-            let fate = if damage.is_given_up { "were lost to" } else { "are waiting for" };
-            for KeyRange { start, end } in &damage.keys {
-                found!(
-                    problems,
-                    Lost,
-                    "the items from {start:?} up to {end:?} {fate} the damaged block at {:?}",
-                    damage.block
-                );
-            }
-        }
         let (first, through) = (&shard.keys.start, shard.through);
         demand!(
             problems,

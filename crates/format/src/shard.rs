@@ -247,7 +247,7 @@ impl Shard {
         upper
     }
 
-    fn narrowed(mut self, keys: KeyRange) -> Self {
+    pub(crate) fn narrowed(mut self, keys: KeyRange) -> Self {
         let clip = |range: &mut KeyRange| {
             *range = range::clip(range, &keys);
             !range.is_empty()

@@ -35,6 +35,8 @@ pub async fn run(core: Arc<Core>) {
             tombstones = news.tombstones;
         }
         if let Some(disk) = news.leaving.filter(|_| news.has_spans)
+            // A span that is in doubt may point to what is now another file's.
+            && !core.with(|state| state.is_repairing)
             && let Err(error) = move_batches(&core, disk).await
         {
             debug!(%error, "stopped moving data");

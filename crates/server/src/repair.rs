@@ -61,8 +61,8 @@ impl Parts {
     }
 
     async fn quarantine(&self, listed: &[KeyRange]) -> Result<(), Objection> {
-        // A node that hasn't heard of the damage may still change those keys, from its cache.
-        for notice in [Notice::Quotas, Notice::Commit { is_binding: true }] {
+        // The repair has taken those keys' locks, so a silent node has no changes to them.
+        for notice in [Notice::Quotas, Notice::Commit { is_binding: false }] {
             let post =
                 |roster: &mut _| Posted::new(&self.members, roster, Incarnation(0), Ino::VOLUME, notice);
             self.members.with_roster(post).answered().await;

@@ -113,12 +113,19 @@ fn has_only_entries(Bounds { low, high }: &Bounds) -> bool {
         && high.as_ref().is_some_and(|high| Key::least_from(high) <= Key::inode(low.ino.next()))
 }
 
+/// Each damaged block, with its share of `keys`.
+fn damage_within(shard: &Shard, keys: &KeyRange) -> Vec<(Ptr, KeyRange)> {
+    let all = shard.damage.iter().flat_map(|it| it.keys.iter().map(|lost| (it.block, range::clip(lost, keys))));
+    all.filter(|(_, lost)| !lost.is_empty() && !has_only_entries(&Bounds::of(lost))).collect()
+}
+
 impl Stretch {
     fn at(volume: &Volume, states: &[Arc<Catalog>; 2], start: &Key) -> Result<Self> {
         let shards = states.each_ref().map(|state| state.main.shard_of(start).clone());
         let keys = range::clip(&shards[0].keys, &shards[1].keys);
-        // Their changes are in none of the layers.
-        if shards.iter().flat_map(|shard| &shard.behind).any(|(behind, _)| range::overlap(behind, &keys)) {
+        // The changes to keys that are behind are in none of the layers. Nor are those that were given up between the states.
+        let is_behind = shards.iter().flat_map(|it| &it.behind).any(|(behind, _)| range::overlap(behind, &keys));
+        if is_behind || damage_within(&shards[0], &keys) != damage_within(&shards[1], &keys) {
             return Err(Error::Lost);
         }
         let mut runs = BTreeMap::new();

@@ -33,7 +33,7 @@ pub use front::{drop_front, sectors_of};
 pub use inodes::visit_inodes;
 pub use layers::{Layers, Reach, read_leaf};
 pub use lookup::{Detail, cached_leaves, get, get_many, leaves_of};
-pub use merge::{able_to_catch_up, give_up, keys_in_doubt, may_join, merge, quarantine};
+pub use merge::{able_to_catch_up, conflicts, give_up, keys_in_doubt, may_join, merge, quarantine};
 pub use pages::{fetch_pages, fetch_top, read_many};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::catalog::Catalog;
-use shoal_format::shard::{Place, Shard};
+use shoal_format::shard::{Damage, Place, Shard};
 use shoal_format::{ExtentSet, Key, Ptr};
 
 use crate::load::{Scrutiny, load};
@@ -39,6 +39,11 @@ impl Scan {
         Self::begin(volume, catalog, &catalog.main.shards, &[]).await
     }
 
+    /// For a snapshot, whose list of damage may be out of date. It tries the blocks that were being waited for.
+    pub async fn of_snapshot(volume: &Volume, catalog: &Catalog) -> Result<Self> {
+        Self::begin(volume, catalog, &catalog.main.shards, &[]).await
+    }
+
     /// From the shard that has `from`, passing over all the damage that is known. What it gives of earlier keys means
     /// nothing, and what it gives of those that a damaged block may have held can be out of date.
     pub async fn around_damage(volume: &Volume, catalog: &Catalog, from: &Key) -> Result<Self> {
@@ -66,11 +71,16 @@ impl Scan {
         };
         let (mut changes, mut pages, all) = (BTreeMap::new(), ExtentSet::default(), Bounds::default());
         let middles = shards.iter().filter_map(|shard| Some((None, shard.middle?.root)));
+        let is_tried = |damage: &Damage| !damage.is_given_up && !excused.contains(&damage.block);
+        let old_middles = damage().filter(|it| it.place == Place::Middle && is_tried(it));
+        let middles = old_middles.map(|damage| (None, damage.block)).chain(middles);
         let runs = catalog.all_runs().map(|(number, run)| (Some(*number), run.root));
         for (commit, root) in middles.chain(runs).collect::<Vec<_>>() {
             let loaded = load(volume, root, all.clone(), &all, Scrutiny::Checksum).await?;
-            // Only one of a run's bad pages is listed.
-            let is_known = !excused.is_empty() && damage().any(|it| Some(it.place) == commit.map(Place::Run));
+            // Only one of a run's bad pages is listed, and none of a kept run's.
+            let is_kept = commit.is_some_and(|commit| commit <= main.floor);
+            let is_known =
+                !excused.is_empty() && (is_kept || damage().any(|it| Some(it.place) == commit.map(Place::Run)));
             if let Some((ptr, _)) = loaded.damaged.iter().find(|(ptr, _)| !is_known && !excused.contains(ptr))
             {
                 return Err(Error::Mismatch(*ptr));
@@ -86,7 +96,7 @@ impl Scan {
                 }
             }
         }
-        let lost = damage().filter(|damage| damage.place == Place::Tree).map(|damage| damage.block).collect();
+        let lost = damage().filter(|damage| damage.place == Place::Tree && !is_tried(damage)).map(|damage| damage.block).collect();
         let pending = shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
         Ok(Self { volume: volume.clone(), changes, pending, lost, from: Vec::new(), pages })
     }

@@ -4,6 +4,7 @@
 //! index is the sum of the entries of all sorted files. A commit's chunk is a sorted file of tier 0.
 
 mod merges;
+mod retrying;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -76,7 +76,7 @@ impl Node {
             return Ok(());
         }
         let catalog = Box::pin(read_image(&self.core.volume, snapshot)).await?.0.catalog;
-        let mut scan = Scan::new(&self.core.volume, &catalog).await?;
+        let mut scan = Scan::of_snapshot(&self.core.volume, &catalog).await?;
         while !unused.is_empty()
             && let Some(items) = scan.next_batch().await?
         {

@@ -115,7 +115,7 @@ impl File {
     /// Notes that a directory, loaded for stamping, has gained or lost a name. Once per transaction.
     /// No name may change without this: `listing` relies on it.
     pub fn stamp(&mut self, txn: &mut Txn, subdirs: i32) -> Step<()> {
-        self.check_mutable()?;
+        self.check_names_mutable(txn)?;
         let now = txn.wall_time();
         if !self.is_joint {
             (self.mtime, self.ctime, self.nlink) = (now, now, self.nlink.wrapping_add_signed(subdirs));

@@ -21,6 +21,11 @@ impl File {
         if self.is_immutable() { Err(Error::NotPermitted.into()) } else { Ok(()) }
     }
 
+    /// The same for a directory's names, which a repair must be able to change.
+    pub fn check_names_mutable(&self, txn: &Txn) -> Step<()> {
+        if txn.state.is_repairing { Ok(()) } else { self.check_mutable() }
+    }
+
     /// Comes with every change that a user asks for.
     pub fn touch(&mut self, txn: &mut Txn) -> Step<()> {
         self.check_mutable().map(|()| self.ctime = txn.wall_time())

@@ -68,7 +68,7 @@ impl<'a> New<'a> {
 impl File {
     /// A new inode in `parent`, not yet stored and with no entry. With no name it has no link.
     pub fn make(txn: &mut Txn, parent: &File, name: &[u8], new: &New) -> Step<File> {
-        parent.check_mutable()?;
+        parent.check_names_mutable(txn)?;
         if new.target.len() > MAX_SYMLINK {
             return Err(Error::NameTooLong.into());
         }

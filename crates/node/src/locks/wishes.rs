@@ -39,7 +39,10 @@ impl Wishes {
     pub fn need(&mut self, range: KeyRange, intent: Intent, is_busy: bool, now: Instant) -> Need {
         let key = &range.start;
         let wish = match key.kind {
-            Kind::Orphan => range::orphans(key.as_orphan().map_or(Incarnation(0), |(keeper, _)| keeper)),
+            Kind::Orphan => {
+                let kept = range::orphans(key.as_orphan().map_or(Incarnation(0), |(keeper, _)| keeper));
+                if range::covers(&kept, &range) { kept } else { range.clone() }
+            }
             Kind::Open => range.clone(),
             Kind::Entry if is_busy => self.series_of(&range, now).unwrap_or_else(|| range.clone()),
             Kind::Entry if range.end == key.next() && !self.is_at_home(key.ino, now) => range.clone(),

@@ -136,7 +136,7 @@ impl Txn<'_> {
     /// Comes after its last change. `is_certain` says that all nodes have committed for it.
     pub fn check_quotas(&mut self, is_certain: bool) -> Step<()> {
         let quotas = &mut self.state.quotas;
-        if quotas.table.all.is_empty() || self.liability == Liability::None {
+        if quotas.table.all.is_empty() || self.liability == Liability::None || self.state.is_repairing {
             return Ok(());
         }
         let (mut growth, mut uses_one_up) = (SmallVec::<[(Subject, Amount); 4]>::new(), false);

@@ -3,6 +3,8 @@
 //! They neither free sectors nor touch the index. A span that is in doubt may point to what is now another file's, and
 //! the index has tags that no item tells of any longer. The leader works both out afterwards.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use shoal_format::inode::{ACCESS_ACL, FileType, Inode};
@@ -48,16 +50,13 @@ pub async fn all(
     }
 
     let mut report = None;
-    if findings.iter().any(|finding| finding.fate != Fate::Restored) {
+    if let Some(text) = report_text(findings) {
         // First, since the names of what is lost are about to go.
         let ((found, path), name) = (fixer.lost_and_found().await?, format!("repair-{who}.txt"));
-        let text = String::from_iter(findings.iter().map(|finding| format!("{finding}\n")));
         let file = node.create(found, name.as_bytes(), New::file(PRIVATE_FILE)).await?;
         node.write(file.ino, 0, text.as_bytes()).await?;
         report = Some(format!("{path}/{name}"));
-        for finding in findings.iter().filter(|finding| finding.fate == Fate::Moved) {
-            fixer.wait_until_closed(finding).await?;
-        }
+        wait_until_closed(node, &survey.moved_files(), findings).await?;
         for &ino in survey.casualties.keys().filter(|ino| survey.fate(**ino) == Some(Fate::Moved)) {
             while !fixer.move_into(found, ino).await? {}
         }
@@ -67,6 +66,39 @@ pub async fn all(
         fixer.delete_all(range::body(ino)).await?;
     }
     Ok(report)
+}
+
+/// Whoever has one of `files` open would read an old version, or zeros, and not know.
+pub async fn wait_until_closed(node: &Node, files: &BTreeSet<Ino>, findings: &[Finding]) -> Result<()> {
+    let core = &node.core;
+    let is_any_away = || core.with(|state| state.news.is_any_away);
+    for Finding { ino, path, .. } in findings {
+        if !files.contains(ino) {
+            continue;
+        }
+        let locking = core.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Write));
+        let mut locking = std::pin::pin!(locking);
+        loop {
+            // Until `absence_timeout`, such a node counts as having every file open. It may be an earlier repair.
+            let was_any_away = is_any_away();
+            match core.env.timeout(3 * node.lease().1, &mut locking).await {
+                Ok(locked) => break locked.map(drop)?,
+                Err(_) if was_any_away || is_any_away() => {}
+                Err(_) => {
+                    return Err(Error::Refused(format!(
+                        "{path} is open on some node; close it, and run the command again"
+                    )));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// What is kept in `lost+found`. `None` if nothing is lost.
+pub fn report_text(findings: &[Finding]) -> Option<String> {
+    let is_any_lost = findings.iter().any(|finding| finding.fate != Fate::Restored);
+    is_any_lost.then(|| findings.iter().map(|finding| format!("{finding}\n")).collect())
 }
 
 struct Fixer<'a> {
@@ -230,31 +262,6 @@ impl Fixer<'_> {
             names += if later.is_none() { name.len() as u32 + 1 } else { 0 };
         }
         Ok(Some(names))
-    }
-
-    /// Whoever has it open would read an old version, or zeros, and not know.
-    async fn wait_until_closed(&self, Finding { ino, path, .. }: &Finding) -> Result<()> {
-        if self.survey.casualties[ino].is_dir() {
-            return Ok(());
-        }
-        let core = &self.node.core;
-        let locking =
-            core.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Write).map(drop));
-        let (mut locking, is_any_away) =
-            (std::pin::pin!(locking), || core.with(|state| state.news.is_any_away));
-        loop {
-            // Until `absence_timeout`, such a node counts as having every file open. It may be an earlier repair.
-            let was_any_away = is_any_away();
-            match core.env.timeout(3 * self.node.lease().1, &mut locking).await {
-                Ok(locked) => return locked,
-                Err(_) if was_any_away || is_any_away() => {}
-                Err(_) => {
-                    return Err(Error::Refused(format!(
-                        "{path} is open on some node; close it, and run the command again"
-                    )));
-                }
-            }
-        }
     }
 
     /// Removes all its entries and links. Gives its inode's bytes, as they were before.

@@ -1,7 +1,8 @@
 //! `shoal repair`: makes a running volume whole again, without the blocks of items that are damaged.
 //!
 //! 1. All pages are read, so that the leader knows all the damage. The keys that it may have held are *in doubt*.
-//! 2. A [`survey`] of the items says what would become of each file. So far nothing is lost.
+//! 2. A [`survey`] of the items says what would become of each file. So far nothing is lost. Other nodes give up those keys
+//!    ([`claim`]), and the repair stops here if it lacks room, or if a file that must be moved is open.
 //! 3. The leader lets go of the blocks, and keeps those keys in quarantine: they still fail for every node but this one.
 //! 4. Ordinary transactions [`fix`] them, and what refers to them.
 //! 5. The leader works out the index, the totals and the free space again, and ends the quarantine.
@@ -11,14 +12,17 @@
 //!
 //! The quarantine outlasts any crash, and each step follows from the items alone. So a repair that is cut short is run again.
 
+mod claim;
 mod fix;
 mod report;
 mod survey;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_format::file_lock::{Family, FileLock, LockOwner};
+use shoal_format::limits::SECTOR;
 use shoal_format::repair::{Stage, is_within};
 use shoal_format::shard::{Damage, MainTree, Shard};
 use shoal_format::wire::Order;
@@ -39,6 +43,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Debug, Default)]
 pub struct RepairPlan {
     in_doubt: Vec<KeyRange>,
+    next_ino: Ino,
+    /// The files that go to `lost+found`, other than directories, and how much of their data is copied.
+    moved_files: BTreeSet<Ino>,
+    copied_bytes: u64,
     /// In order of fate, and then of path.
     pub findings: Vec<Finding>,
     /// Pages whose bad sector has been rewritten from their parity. That loses nothing, so it is done while planning.
@@ -85,6 +93,9 @@ impl<'a> Repair<'a> {
         let survey = Survey::take(&self.node.core).await?;
         let findings = report::findings(&survey);
         Ok(RepairPlan {
+            next_ino: survey.next_ino,
+            moved_files: survey.moved_files(),
+            copied_bytes: survey.copied_bytes(),
             in_doubt: survey.in_doubt.into_iter().collect(),
             findings,
             mended_pages,
@@ -95,7 +106,18 @@ impl<'a> Repair<'a> {
     /// It can't be undone. It is refused if the damage is no longer what `plan` found.
     pub async fn carry_out(&self, plan: RepairPlan) -> Result<RepairPlan> {
         let core = &self.node.core;
+        claim::all(core, &plan.in_doubt, plan.next_ino).await?;
+        fix::wait_until_closed(self.node, &plan.moved_files, &plan.findings).await?;
+        let needed = plan.copied_bytes + fix::report_text(&plan.findings).map_or(0, |text| text.len() as u64 + SECTOR);
+        if needed > self.node.usage().await?.available_bytes {
+            let needed = needed.div_ceil(1 << 20);
+            return Err(Error::Refused(format!(
+                "the repair needs {needed} MiB free; make room, and run the command again"
+            )));
+        }
         self.order(Stage::Quarantine(plan.in_doubt.clone())).await?;
+        // A block may have read right for a moment in between.
+        claim::all(core, &plan.in_doubt, plan.next_ino).await?;
         core.refresh().await?;
         let survey = Survey::take(core).await?;
         if !is_within(&survey.in_doubt, &plan.in_doubt) {

@@ -8,9 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rangemap::RangeSet;
 use shoal_disk::recover::recover_to_horizon;
 use shoal_format::inode::{FileType, Inode};
-use shoal_format::item::{Entry, Stamp};
+use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::key::range;
+use shoal_format::limits::SECTOR;
+use shoal_format::pieces::{self, TARGET_XATTR};
 use shoal_format::quota::Label;
+use shoal_format::state::State;
 use shoal_format::{Ino, Key, Kind};
 use shoal_tree::Scan;
 
@@ -24,6 +27,8 @@ const ATTEMPTS: u32 = 16;
 #[derive(Default)]
 pub struct Survey {
     pub in_doubt: RangeSet<Key>,
+    /// No inode from this one on has been given out.
+    pub next_ino: Ino,
     /// Directories whose inodes are in doubt, and other files of which anything is.
     pub casualties: BTreeMap<Ino, Casualty>,
     /// What each entry that is in doubt must become.
@@ -48,6 +53,10 @@ pub struct Casualty {
     pub former_names: BTreeSet<Key>,
     has_contents: bool,
     has_children: bool,
+    /// The item with a symbolic link's long target is there.
+    has_target: bool,
+    /// How many sectors each span has that is in doubt.
+    copied: BTreeMap<u64, u64>,
 }
 
 impl Casualty {
@@ -91,6 +100,10 @@ impl Survey {
             _ if it.is_dir() && is_named => return Some(Fate::Reset),
             _ if it.is_dir() && it.has_children => true,
             Some(inode) if inode.nlink == 0 && !is_named => return None,
+            Some(link) if link.file_type == FileType::Symlink && link.inline.is_empty() => {
+                let target = [Key::xattr(ino, TARGET_XATTR).only(), pieces::later_range(ino, TARGET_XATTR)];
+                it.has_target && !target.iter().any(|keys| self.in_doubt.overlaps(keys))
+            }
             Some(_) => !it.is_dir(),
             None if !self.in_doubt.contains(&Key::inode(ino)) => return None,
             None => it.has_contents,
@@ -99,6 +112,16 @@ impl Survey {
             return Some(Fate::Moved);
         }
         (is_named || it.inode.is_some() || !it.former_names.is_empty()).then_some(Fate::Lost)
+    }
+
+    /// Those that go to `lost+found`, other than directories.
+    pub fn moved_files(&self) -> BTreeSet<Ino> {
+        let files = self.casualties.iter().filter(|(_, it)| !it.is_dir()).map(|(ino, _)| *ino);
+        files.filter(|ino| self.fate(*ino) == Some(Fate::Moved)).collect()
+    }
+
+    pub fn copied_bytes(&self) -> u64 {
+        self.moved_files().iter().flat_map(|ino| self.casualties[ino].copied.values()).sum::<u64>() * SECTOR
     }
 
     pub fn is_kept(&self, ino: Ino) -> bool {
@@ -124,11 +147,12 @@ impl Survey {
     }
 
     async fn go_on(&mut self, core: &Core, from: &mut Key) -> Result<()> {
-        let catalog = recover_to_horizon(&core.volume).await?.state.catalog;
+        let State { catalog, accounts, .. } = recover_to_horizon(&core.volume).await?.state;
         let in_doubt = shoal_tree::keys_in_doubt(&core.volume, &catalog).await?;
         if in_doubt != self.in_doubt {
             (*self, *from) = (Self { in_doubt, ..Self::default() }, Key::inode(Ino::ROOT));
         }
+        self.next_ino = accounts.next_ino;
         if self.in_doubt.is_empty() {
             return Ok(());
         }
@@ -154,6 +178,12 @@ impl Survey {
         if current.ino != ino {
             *current = Current { ino, ..Current::default() };
             self.directories.remove(&ino);
+        }
+        if key.kind == Kind::Span && self.in_doubt.contains(&key) {
+            self.casualty(ino).copied.insert(key.as_span()?, Span::decode(value)?.sectors().count() as u64);
+        }
+        if key.kind == Kind::Xattr && *key.rest == *TARGET_XATTR {
+            self.casualties.entry(ino).and_modify(|link| link.has_target = true);
         }
         match key.kind {
             Kind::Inode => {

@@ -28,6 +28,7 @@ pub struct Image {
 impl Core {
     /// The view shares our connections to the disks, and our caches of pages and data.
     pub(super) fn view_of(&self, State { catalog, accounts, .. }: State, life: Life) -> Arc<Core> {
+        let catalog = catalog.retrying_damage();
         let (main, runs) = (catalog.main.clone(), catalog.runs.clone());
         let image = Image { catalog, next_ino: accounts.next_ino };
         let (volume, sectors) = (self.volume.clone(), self.sectors.clone());

@@ -6,13 +6,16 @@
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use shoal_disk::Result;
+use shoal_disk::{Error, Result};
 use shoal_env::{Env, Mark};
+use shoal_format::features::REPAIR;
 use shoal_format::parity::Condition;
+use shoal_format::record::Record;
 use shoal_format::shard::{Damage, MainTree, Place, Shard};
 use shoal_format::status::DamageStatus;
 use shoal_format::wire::Objection;
-use shoal_format::{CommitNo, Ino, Key, KeyRange, Ptr};
+use shoal_format::work::RunShare;
+use shoal_format::{CommitNo, Ino, Key, KeyRange, Ptr, TreeVersion};
 use tracing::{error, warn};
 
 use super::Merger;
@@ -139,6 +142,35 @@ impl Merger {
     pub async fn has_any_come_back(&self) -> Result<bool> {
         let shards = self.main_tree().shards;
         Ok(self.probe(&shards).await?.len() < all_damage(&shards).map(|damage| damage.keys.len()).sum())
+    }
+
+    /// Puts the keys that have kept a job from balancing in quarantine, so that merging goes on. False if there are none.
+    /// The shards must still be that job's.
+    pub(super) async fn isolate_conflicts(
+        &self,
+        shards: &[Arc<Shard>],
+        runs: &[RunShare],
+        based_on: TreeVersion,
+    ) -> Result<bool> {
+        let mut has_any = false;
+        for old in shards {
+            let damage = match shoal_tree::conflicts(self.tools.links.next(), old, runs).await {
+                Ok(Some(damage)) => damage,
+                Ok(None) | Err(Error::Mismatch(_) | Error::Malformed(_)) => continue,
+                Err(error) => return Err(error),
+            };
+            error!(
+                event = "damage_found",
+                first = ?damage.keys[0],
+                "a commit changed items that weren't there; they fail until `shoal repair` has been run"
+            );
+            let mut shard = Shard::clone(old);
+            shard.damage.push(damage);
+            self.tools.env.mark(Mark::DamageFound);
+            has_any |= self.tools.journal.append(Record::FeatureOn { name: REPAIR.into() }).await.is_ok()
+                && self.rearrange(vec![shard.into()], based_on).await?.is_ok();
+        }
+        Ok(has_any)
     }
 
     /// Returns once it is durable.

@@ -78,6 +78,24 @@ impl Merger {
     /// Has the job done, and publishes the result, but not before `earliest`.
     async fn carry_out(
         &self,
+        slot: Slot,
+        job: MergeJob,
+        based_on: TreeVersion,
+        earliest: Instant,
+    ) -> Result<Result<(), Setback>> {
+        let (shards, runs) = (job.shards.clone(), job.runs.clone());
+        match self.attempt(slot, job, based_on, earliest).await? {
+            Err(Setback::Failed(why))
+                if is_imbalance(&why) && self.isolate_conflicts(&shards, &runs, based_on).await? =>
+            {
+                Ok(Ok(()))
+            }
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn attempt(
+        &self,
         mut slot: Slot,
         job: MergeJob,
         based_on: TreeVersion,
@@ -116,7 +134,7 @@ impl Merger {
                 return Ok(Err(Setback::Rejected));
             }
             Err(Refusal(why)) => {
-                env.marks().add(Mark::Unbalanced, why.contains("balance").into());
+                env.marks().add(Mark::Unbalanced, is_imbalance(&why).into());
                 return Ok(Err(Setback::Failed(why)));
             }
         }
@@ -146,6 +164,10 @@ impl Merger {
         );
         Ok(self.publish(merge, Turnover::default(), &loan).await.map_err(|Refusal(why)| Setback::Failed(why)))
     }
+}
+
+fn is_imbalance(why: &str) -> bool {
+    why.contains("balance")
 }
 
 fn middle_bytes(shard: &Shard) -> u64 {

@@ -226,6 +226,9 @@ pub async fn settle(settler: Settler) -> Result<()> {
 async fn look_for_damage(settler: &Settler, patrol: &mut Patrol) -> Result<()> {
     let root = settler.published.read().state.accounts.free_root;
     let to_relist = settler.allocator.state.lock().keeper.to_relist;
+    if std::mem::take(&mut settler.allocator.state.lock().keeper.is_free_tree_in_doubt) {
+        patrol.hurry();
+    }
     let why = match patrol.step(&settler.volume, root, settler.env.now()).await {
         Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) => why,
         Ok(()) if to_relist.is_some() && patrol.may_relist(settler.env.now()) => {

@@ -29,6 +29,10 @@ impl Patrol {
         is_due
     }
 
+    pub fn hurry(&mut self) {
+        self.not_before = Instant::default();
+    }
+
     /// Nothing may change the tree meanwhile. An error ends the round.
     pub async fn step(&mut self, volume: &Volume, root: Option<Ptr>, now: Instant) -> Result<()> {
         let Some(root) = root.filter(|_| now >= self.not_before) else { return Ok(()) };

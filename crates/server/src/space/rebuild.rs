@@ -13,6 +13,7 @@ use shoal_env::Mark;
 use shoal_format::catalog::Catalog;
 use shoal_format::item::Span;
 use shoal_format::record::Record;
+use shoal_format::snapshot::Snapshot;
 use shoal_format::state::State;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
@@ -26,7 +27,9 @@ pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>, damage: &Error) -> Res
     error!("the free tree is damaged: {damage}; rebuilding it");
     let _alone = settler.allocator.finding_leaks.lock().await;
     let state = settler.published.read().state.clone();
-    let claims = claims(&settler.volume, &state, settler.settings.pool_extents as usize).await?;
+    // Until a repair has ended, it may have yet to free what was lost.
+    let has_leaks = !state.catalog.main.is_healthy();
+    let claims = claims(&settler.volume, &state, has_leaks, settler.settings.pool_extents as usize).await?;
 
     let mut writer = BlockWriter::new(&settler.volume, loan.clone(), Packing::Aligned);
     let mut builder = Builder::new(&mut writer, settler.settings.page_bytes, Caching::Skip);
@@ -63,14 +66,15 @@ pub fn gaps(claims: &[Packed]) -> impl Iterator<Item = Extent> {
 }
 
 /// All that isn't the free tree's to hold, what lies outside the volume too, packed about `most` at a time.
-pub async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<Packed>> {
+/// If the volume `has_leaks`, that includes those which snapshots reach.
+pub async fn claims(volume: &Volume, state: &State, has_leaks: bool, most: usize) -> Result<Vec<Packed>> {
     let (State { accounts, catalog, .. }, snapshots) = (state, state.snapshots());
     let mut claimed = ExtentSet::from_iter([Extent { start: DiskAddr(0), len: 1 << 63 }]);
     claimed.remove_all(&accounts.extent);
     let booked =
         [&accounts.pool, &accounts.resting, &accounts.granted].into_iter().chain(&accounts.checkpoint_areas);
     booked.chain(snapshots.all.iter().map(|it| &it.image_space)).for_each(|claim| claimed.insert_all(claim));
-    let mut packs = claims_of(volume, catalog, most).await?;
+    let mut packs = claims_of(Scan::new(volume, catalog).await?, catalog, most).await?;
     packs.push(claimed.iter().collect());
 
     for snapshot in &snapshots.all {
@@ -79,21 +83,25 @@ pub async fn claims(volume: &Volume, state: &State, most: usize) -> Result<Vec<P
             |why: &Error| error!("snapshot {name:?} can't be read: {why}; if that lasts, delete it");
         packs.extend(claims_of_tree(volume, snapshot.held, most).await.inspect_err(complain)?);
         // The data of items that were given up was never freed, so no held tree has it. A snapshot may still reach it.
-        if !snapshot.is_deleted && (!catalog.main.is_whole() || Some(snapshot.id) <= snapshots.unlisted) {
-            let (image, _) = read_image(volume, snapshot).await?;
-            packs.extend(claims_of(volume, &image.catalog, most).await.inspect_err(complain)?);
+        if !snapshot.is_deleted && (has_leaks || Some(snapshot.id) <= snapshots.unlisted) {
+            packs.extend(claims_of_snapshot(volume, snapshot, most).await.inspect_err(complain)?);
         }
     }
     Ok(packs)
 }
 
+pub async fn claims_of_snapshot(volume: &Volume, snapshot: &Snapshot, most: usize) -> Result<Vec<Packed>> {
+    let catalog = read_image(volume, snapshot).await?.0.catalog;
+    claims_of(Scan::of_snapshot(volume, &catalog).await?, &catalog, most).await
+}
+
 /// The space of a catalog's trees, and of its files' data.
-pub async fn claims_of(volume: &Volume, catalog: &Catalog, most: usize) -> Result<Vec<Packed>> {
+async fn claims_of(mut scan: Scan, catalog: &Catalog, most: usize) -> Result<Vec<Packed>> {
     let runs = catalog.all_runs().map(|(_, run)| &run.space);
     let segments = catalog.files.iter().flat_map(|file| file.segments()).map(|segment| &segment.space);
     let mut claimed: ExtentSet = runs.chain(segments).flat_map(ExtentSet::iter).collect();
 
-    let (mut scan, mut packs) = (Scan::new(volume, catalog).await?, Vec::new());
+    let mut packs = Vec::new();
     while let Some(items) = scan.next_batch().await? {
         for (_, value) in items.iter().filter(|(key, _)| key.kind == Kind::Span) {
             claimed.extend(Span::decode(value)?.sectors().map(Ptr::extent));

@@ -8,6 +8,7 @@
 //!
 //! Every task is awaited, even when another has failed, so none outlives the call.
 
+mod conflicts;
 mod divide;
 mod overlay;
 mod part;
@@ -26,6 +27,7 @@ use shoal_format::shard::{Middle, Place, Shard};
 use shoal_format::work::{MergeJob, Merged, RunShare};
 use shoal_format::{Ino, Key, KeyRange, Malformed, Ptr};
 
+pub use self::conflicts::conflicts;
 pub use self::divide::may_join;
 use self::overlay::Layer;
 use self::part::{Output, Part, Source};

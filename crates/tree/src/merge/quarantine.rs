@@ -10,6 +10,7 @@ use shoal_format::key::range;
 use shoal_format::shard::{Place, Shard};
 use shoal_format::{Key, KeyRange, Ptr};
 
+use super::points::lacking;
 use crate::load::{Scrutiny, load};
 use crate::rewrite::Bounds;
 
@@ -27,6 +28,13 @@ pub async fn keys_in_doubt(volume: &Volume, catalog: &Catalog) -> Result<RangeSe
                 keys.extend(shared(&damage.keys, &bad));
             }
             None => keys.extend(damage.keys.iter().cloned()),
+        }
+    }
+    // No merge reads a kept run, so damage to one isn't listed.
+    for (number, run) in &catalog.kept {
+        let bad = keys_of(&load(volume, run.root, all.clone(), &all, Scrutiny::EveryEntry).await?.damaged);
+        for shard in catalog.main.shards.iter().filter(|shard| !shard.behind.is_empty()) {
+            keys.extend(shared(&lacking(shard, *number, &run.touches), &bad));
         }
     }
     Ok(keys)

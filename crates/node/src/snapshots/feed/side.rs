@@ -64,7 +64,7 @@ impl Side {
 
     async fn read(node: &Node, snapshot: &Snapshot) -> Result<Self> {
         let volume = node.core.volume.clone();
-        let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog);
+        let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog.retrying_damage());
         Ok(Self { id: snapshot.id, temporary: None, volume, catalog, dirs: BTreeMap::new() })
     }
 

@@ -10,7 +10,7 @@ use shoal_format::{Extent, ExtentSet, Ptr, SnapshotId};
 
 use crate::space::free_tree::load_touching;
 use crate::space::packed::merge;
-use crate::space::rebuild::claims_of;
+use crate::space::rebuild::claims_of_snapshot;
 
 pub enum Map {
     /// It uses all but what its image's accounts had.
@@ -40,7 +40,7 @@ impl Map {
 
     /// It packs about `most` extents at a time.
     pub async fn scan(volume: &Volume, snapshot: &Snapshot, most: usize) -> Result<Self> {
-        let claims = claims_of(volume, &read_image(volume, snapshot).await?.0.catalog, most).await?;
+        let claims = claims_of_snapshot(volume, snapshot, most).await?;
         let mut used = Vec::<Extent>::new();
         for claim in merge(&claims, |claim| claim.start.0) {
             match used.last_mut().filter(|last| claim.start <= last.end()) {

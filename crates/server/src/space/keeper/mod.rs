@@ -32,7 +32,7 @@ use super::{Loan, Need, Settler};
 /// Less isn't worth rewriting a held tree for. It rests until there is more.
 const LEAST_TO_HOLD: u64 = 64 << 10;
 /// A tree counts as damaged once so many reads in a row have failed, a heartbeat apart. What follows reads the whole volume.
-const READS: usize = 3;
+pub const READS: usize = 3;
 /// For so long a snapshot that can't be read at all isn't tried again.
 const UNKNOWN_FOR: Duration = Duration::from_secs(60);
 
@@ -50,6 +50,8 @@ pub struct Inbox {
     /// The free tree is to be rebuilt, so that it gets the space that is unlisted up to this snapshot. Or it has been.
     pub to_relist: Option<SnapshotId>,
     pub relisted: Option<SnapshotId>,
+    /// A repair has failed to read the free tree, so it is to be read through at once.
+    pub is_free_tree_in_doubt: bool,
 }
 
 struct Keeper {
@@ -61,7 +63,7 @@ struct Keeper {
     last_held: Instant,
 }
 
-fn is_damage(error: &Error) -> bool {
+pub fn is_damage(error: &Error) -> bool {
     matches!(error, Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_) | Error::Lost)
 }
 
