@@ -23,6 +23,8 @@ pub struct Entry {
     pub parent: u64,
     /// Major and minor, with a colon between.
     pub device: Vec<u8>,
+    /// The directory that is mounted, from its file system's root.
+    pub root: PathBuf,
     /// From the process's root.
     pub at: PathBuf,
     pub is_shoal: bool,
@@ -62,14 +64,14 @@ fn parse(line: &[u8], budget: &Budget) -> Option<Entry> {
     let mut fields = line.split(|&byte| byte == b' ');
     let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
     let (id, parent) = (number()?, number()?);
-    let (device, at) = (fields.next()?.to_vec(), unescape(fields.nth(1)?));
+    let (device, root, at) = (fields.next()?.to_vec(), unescape(fields.next()?), unescape(fields.next()?));
     let is_read_only = |options: &[u8]| options.split(|&byte| byte == b',').next() == Some(b"ro");
     let options = fields.next()?;
     let mut rest = fields.skip_while(|field| field != b"-");
     let is_shoal = rest.nth(1)?.ends_with(b".shoal");
     let is_read_only = is_read_only(options) || rest.nth(1).is_some_and(is_read_only);
-    let _taken = budget.take(size_of::<Entry>() + at.capacity());
-    Some(Entry { id, parent, device, at, is_shoal, is_read_only, _taken })
+    let _taken = budget.take(size_of::<Entry>() + root.capacity() + at.capacity());
+    Some(Entry { id, parent, device, root, at, is_shoal, is_read_only, _taken })
 }
 
 /// Spaces and backslashes are written as a backslash and three octal digits.

@@ -80,6 +80,10 @@ impl Asker {
         self.has(Capabilities::SYS_ADMIN)
     }
 
+    pub fn may_make_devices(self) -> bool {
+        self.has(Capabilities::MKNOD)
+    }
+
     pub fn may_see_trusted_attributes(self) -> bool {
         self.has(Capabilities::SYS_ADMIN)
     }

@@ -69,7 +69,9 @@ pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,
 };
-pub use crate::snapshots::{ChangeKind, ChangeQuery, Changed, Temporary, Until, is_reserved};
+pub use crate::snapshots::{
+    ChangeKind, ChangeQuery, Changed, Confines, Hidden, Temporary, Until, is_reserved,
+};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};

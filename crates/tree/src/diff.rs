@@ -115,7 +115,8 @@ fn has_only_entries(Bounds { low, high }: &Bounds) -> bool {
 
 /// Each damaged block, with its share of `keys`.
 fn damage_within(shard: &Shard, keys: &KeyRange) -> Vec<(Ptr, KeyRange)> {
-    let all = shard.damage.iter().flat_map(|it| it.keys.iter().map(|lost| (it.block, range::clip(lost, keys))));
+    let all =
+        shard.damage.iter().flat_map(|it| it.keys.iter().map(|lost| (it.block, range::clip(lost, keys))));
     all.filter(|(_, lost)| !lost.is_empty() && !has_only_entries(&Bounds::of(lost))).collect()
 }
 
@@ -124,7 +125,8 @@ impl Stretch {
         let shards = states.each_ref().map(|state| state.main.shard_of(start).clone());
         let keys = range::clip(&shards[0].keys, &shards[1].keys);
         // The changes to keys that are behind are in none of the layers. Nor are those that were given up between the states.
-        let is_behind = shards.iter().flat_map(|it| &it.behind).any(|(behind, _)| range::overlap(behind, &keys));
+        let is_behind =
+            shards.iter().flat_map(|it| &it.behind).any(|(behind, _)| range::overlap(behind, &keys));
         if is_behind || damage_within(&shards[0], &keys) != damage_within(&shards[1], &keys) {
             return Err(Error::Lost);
         }

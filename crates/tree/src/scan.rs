@@ -79,8 +79,8 @@ impl Scan {
             let loaded = load(volume, root, all.clone(), &all, Scrutiny::Checksum).await?;
             // Only one of a run's bad pages is listed, and none of a kept run's.
             let is_kept = commit.is_some_and(|commit| commit <= main.floor);
-            let is_known =
-                !excused.is_empty() && (is_kept || damage().any(|it| Some(it.place) == commit.map(Place::Run)));
+            let is_known = !excused.is_empty()
+                && (is_kept || damage().any(|it| Some(it.place) == commit.map(Place::Run)));
             if let Some((ptr, _)) = loaded.damaged.iter().find(|(ptr, _)| !is_known && !excused.contains(ptr))
             {
                 return Err(Error::Mismatch(*ptr));
@@ -96,7 +96,10 @@ impl Scan {
                 }
             }
         }
-        let lost = damage().filter(|damage| damage.place == Place::Tree && !is_tried(damage)).map(|damage| damage.block).collect();
+        let lost = damage()
+            .filter(|damage| damage.place == Place::Tree && !is_tried(damage))
+            .map(|damage| damage.block)
+            .collect();
         let pending = shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
         Ok(Self { volume: volume.clone(), changes, pending, lost, from: Vec::new(), pages })
     }

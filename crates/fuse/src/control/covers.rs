@@ -10,15 +10,17 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxAttributes, StatxFlags};
 use shoal_format::Ino;
-use shoal_node::{Covered, Error, Node, Result};
+use shoal_node::{Confines, Covered, Error, Hidden, Node, Result};
 
+use super::confines;
 use super::conversation::Device;
 use super::seats::Seat;
 use super::witness::CallersMount;
 use crate::credentials::{self, Thread};
 use crate::owners::Asker;
+use crate::snapshots::is_in_snapshots;
 use crate::{callers, mount_table};
 
 const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
@@ -31,18 +33,24 @@ pub async fn find(
     seat: Arc<Seat>,
 ) -> Result<Covered> {
     let thread = asker.thread;
-    node.env()
-        .blocking(move || match callers::descriptor(thread) {
-            Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
-            // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
-            None if callers::may_trace(thread) => Err(Error::Retry),
-            None => check_untraced(asker, device, top).map(|()| Covered::new()),
-        })
-        .await
+    let looking = node.env().blocking(move || match callers::descriptor(thread) {
+        Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
+        // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
+        None if callers::may_trace(thread) => Err(Error::Retry),
+        None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
+    });
+    let (covered, mut confines) = looking.await?;
+    if is_in_snapshots(top) {
+        confines = confines::of_volume(node, asker, device).await?;
+    }
+    // The witness sees to any number of live masks.
+    let is_listed = confines.masks.is_some() || is_in_snapshots(top);
+    let hidden = if is_listed { node.hidden_by(&confines).await? } else { Hidden::default() };
+    Ok(covered.within(confines, hidden))
 }
 
 /// A node that may not trace its callers can't follow their ways, but can still read their tables. This blocks.
-fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<()> {
+fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<Confines> {
     let thread = asker.thread;
     let device = numbers.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
     let table = mount_table::read(thread).unwrap_or_default();
@@ -64,12 +72,14 @@ fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<()> {
                     .iter()
                     .any(|mount| mount.id == status.stx_mnt_id && mount.device == device.as_bytes())
         };
-        let look = || has_descriptor(thread, is_bare_top);
+        let look = || find_descriptor(thread, is_bare_top);
         match look().or_else(|_| credentials::as_file_user(asker.uid, asker.gid.unwrap_or(u32::MAX), look)) {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(UNKNOWN),
+            Ok(Some(status)) => Ok(confines::of_mount(&table, status.stx_mnt_id, as_root(&status))),
+            Ok(None) => Err(UNKNOWN),
             // The node's own user has the keys. Others can call too, if it was given the right to mount.
-            Err(_) if !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw() => Ok(()),
+            Err(_) if !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw() => {
+                Ok(Confines::whole_volume())
+            }
             Err(_) => Err(Error::Invalid(
                 "this process hides its descriptors, and the mount may not trace it to see what is covered",
             )),
@@ -78,15 +88,20 @@ fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<()> {
 }
 
 /// Fails if we may not see them. That takes less than seeing a thread's call: it is enough to be its user.
-fn has_descriptor(thread: u32, is_wanted: impl Fn(&Statx) -> bool) -> io::Result<bool> {
+fn find_descriptor(thread: u32, is_wanted: impl Fn(&Statx) -> bool) -> io::Result<Option<Statx>> {
     for entry in std::fs::read_dir(format!("/proc/{thread}/fd"))? {
         match open(&entry?.path().to_string_lossy()) {
-            Ok((_, status)) if is_wanted(&status) => return Ok(true),
+            Ok((_, status)) if is_wanted(&status) => return Ok(Some(status)),
             _ => {}
         }
     }
     // With the right to list them but not to follow them, we have seen nothing.
-    std::fs::read_link(format!("/proc/{thread}/root")).map(|_| false)
+    std::fs::read_link(format!("/proc/{thread}/root")).map(|_| None)
+}
+
+/// The directory, if it is the root of its mount.
+fn as_root(status: &Statx) -> Option<Ino> {
+    status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT).then_some(Ino(status.stx_ino))
 }
 
 /// This blocks.
@@ -95,7 +110,7 @@ fn covered(
     device: Device,
     top: Ino,
     seat: Arc<Seat>,
-) -> io::Result<Covered> {
+) -> io::Result<(Covered, Confines)> {
     let (dir, status) = open(&format!("/proc/{thread}/fd/{descriptor}"))?;
     let (_, root) = open(&format!("/proc/{thread}/root"))?;
     let (id, table) = (status.stx_mnt_id, mount_table::read(thread)?);
@@ -105,16 +120,18 @@ fn covered(
         device.filter(|it| status.stx_ino == top.0 && *it == (status.stx_dev_major, status.stx_dev_minor));
     // The table leaves out the mount that holds the root, if the root is deeper in it.
     let device = device.filter(|_| own.is_some() || root.stx_mnt_id == id).ok_or(io::ErrorKind::NotFound)?;
+    let root = if own.is_some() { as_root(&status) } else { Some(Ino(root.stx_ino)) };
+    let confines = confines::of_mount(&table, id, root);
 
     // If the table has a mount, it has all those on it, unless the caller could move that while we read.
     let names = match own.filter(|_| Thread(thread).is_in_our_namespace()) {
         Some(_) if !table.iter().any(|mount| mount.parent == id && mount.id != id) => {
-            return Ok(Covered::new());
+            return Ok((Covered::new(), confines));
         }
         Some(own) => Some(mount_points(&table, &own.device)),
         None => None,
     };
-    Ok(Covered::as_told_by(CallersMount::new(dir, top, device, names, seat)))
+    Ok((Covered::as_told_by(CallersMount::new(dir, top, device, names, seat)), confines))
 }
 
 /// The last names of the mounts that lie on any mount of `device`. A rename above one doesn't change that.

@@ -9,6 +9,7 @@
 
 mod client;
 mod cold;
+pub(crate) mod confines;
 mod conversation;
 mod covers;
 mod hold;

@@ -25,7 +25,7 @@ use shoal_node::{Actor, Node};
 
 use self::clearings::Unguarded;
 use self::opens::OpenDir;
-pub use self::opens::writes;
+pub use self::opens::{FOR_RUNNING, writes};
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::budget::Budgets;
 use crate::clearers::Clearers;

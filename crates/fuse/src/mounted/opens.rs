@@ -26,7 +26,7 @@ const MAY_HIDE: u64 = 1 << 58;
 /// In a handle: it only appends, and its opener has a limit on file sizes. The kernel enforces that by the size that it has.
 const LIMITED: u64 = 1 << 57;
 /// Among the flags of an `open` that the kernel makes in order to run a program.
-const FOR_RUNNING: i32 = 0x20;
+pub const FOR_RUNNING: i32 = 0x20;
 
 fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0

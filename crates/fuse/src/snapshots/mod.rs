@@ -1,12 +1,13 @@
 //! `.snapshots`, and all beneath it.
 //!
 //! Requests for these inodes (`numbers`) are taken out (`router`) before the rest of the mount sees them. Nothing here
-//! ever changes, so none of its care for what the kernel keeps is needed: the kernel may keep names, attributes and pages.
-//! Only a snapshot's own name is asked for at each use, since it can be deleted.
+//! ever changes, so none of its care for what the kernel keeps is needed: the kernel may keep attributes and pages.
+//! Names are asked for at each use, since a snapshot can be deleted, and callers differ in their `rights`.
 
 mod directories;
 mod manage;
 mod numbers;
+mod rights;
 mod router;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use self::numbers::{Prefix, is_ours as is_in_snapshots};
 pub use self::router::Router;
 use crate::convert;
 use crate::mounted::Mounted;
+use crate::owners::Asker;
 
 /// For how long the kernel may go by what it was told. Only that of a deleted snapshot ever runs out to any purpose.
 const KEPT_FOR: &Duration = &Duration::from_secs(60);
@@ -83,7 +85,7 @@ impl Snapshots {
         Ok(Located { id, view: node.open_snapshot(id).await?, ino: Ino::ROOT })
     }
 
-    async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {
+    async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {
         let (from, name) = match (dir, name) {
             (DIRECTORY, b".") => return Ok((attr_of_directory(), Generation(0))),
             (DIRECTORY, name) => (self.root_of(name).await?, &b"."[..]),
@@ -94,7 +96,10 @@ impl Snapshots {
             b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), Generation(0))),
             b".." => view.find(view.parent(ino).await?).await?,
             b"." => view.find(ino).await?,
-            _ => view.lookup(ino, name).await?,
+            _ => {
+                let found = view.lookup(ino, name).await?;
+                self.check_lookup(asker, &from, name, &found).await.map(|()| found)?
+            }
         })?;
         self.in_use.count_lookup(id).map(|()| (shown, Generation(id.0)))
     }

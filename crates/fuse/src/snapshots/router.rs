@@ -14,7 +14,7 @@ use shoal_format::Ino;
 use super::{DIRECTORY, KEPT_FOR, Located, Snapshots, manage, numbers};
 use crate::convert::{self, ino};
 use crate::killed::unless_killed;
-use crate::mounted::{send_parts, send_xattr};
+use crate::mounted::{FOR_RUNNING, send_parts, send_xattr};
 use crate::owners::Asker;
 use crate::requests::{Requests, park};
 use crate::{VOLUME_XATTR, control};
@@ -134,11 +134,9 @@ impl Filesystem for Router {
             if ino(dir) == DIRECTORY && name == ".." {
                 return self.live.lookup(request, INodeNo::ROOT, ".".as_ref(), reply);
             }
-            let name = name.as_bytes().to_vec();
-            answer!(self, request, reply, |fs| fs.lookup(ino(dir), &name).await, |(attr, generation)| {
-                let kept_for = if ino(dir) == DIRECTORY { Default::default() } else { *KEPT_FOR };
-                reply.entry(&kept_for, &attr, generation)
-            })
+            let (asker, name) = (Asker::of(request), name.as_bytes().to_vec());
+            answer!(self, request, reply, |fs| fs.lookup(asker, ino(dir), &name).await,
+                |(attr, generation)| reply.entry_with_ttls(KEPT_FOR, &Default::default(), &attr, generation))
         };
         forget(file: INodeNo, count: u64) [file] => self.snapshots.in_use.forget(ino(file), count);
         getattr(file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) [file] =>
@@ -164,7 +162,8 @@ impl Filesystem for Router {
             if flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY {
                 return reply.error(Errno::EROFS);
             }
-            reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH)
+            answer!(self, request, reply, |fs| if flags.0 & FOR_RUNNING == 0 { Ok(()) } else { fs.check_run(ino(file)).await },
+                |()| reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH))
         };
         read(file: INodeNo, by: FileHandle, offset: u64, len: u32, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData) [file] =>
             answer!(self, request, reply, |fs| {

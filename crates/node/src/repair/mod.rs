@@ -108,7 +108,8 @@ impl<'a> Repair<'a> {
         let core = &self.node.core;
         claim::all(core, &plan.in_doubt, plan.next_ino).await?;
         fix::wait_until_closed(self.node, &plan.moved_files, &plan.findings).await?;
-        let needed = plan.copied_bytes + fix::report_text(&plan.findings).map_or(0, |text| text.len() as u64 + SECTOR);
+        let needed =
+            plan.copied_bytes + fix::report_text(&plan.findings).map_or(0, |text| text.len() as u64 + SECTOR);
         if needed > self.node.usage().await?.available_bytes {
             let needed = needed.div_ceil(1 << 20);
             return Err(Error::Refused(format!(

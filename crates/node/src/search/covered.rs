@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 
 use super::found::Found;
-use crate::Result;
+use crate::{Confines, Hidden, Result};
 
 /// Follows paths as the caller would.
 pub trait Witness: Send + Sync {
@@ -30,7 +30,11 @@ pub type Cover = (Ino, Vec<u8>, Ino);
 
 /// Clones share what they learn.
 #[derive(Clone, Default)]
-pub struct Covered(Option<Arc<Watched>>);
+pub struct Covered {
+    watched: Option<Arc<Watched>>,
+    /// What the caller's table of mounts says, and what that hides where the search is made.
+    listed: Option<Arc<(Confines, Hidden)>>,
+}
 
 struct Watched {
     witness: Box<dyn Witness>,
@@ -40,24 +44,44 @@ struct Watched {
 impl Covered {
     /// Nothing is.
     pub const fn new() -> Self {
-        Self(None)
+        Self { watched: None, listed: None }
     }
 
     pub fn as_told_by(witness: impl Witness + 'static) -> Self {
-        Self(Some(Arc::new(Watched { witness: Box::new(witness), met: Mutex::default() })))
+        let watched = Watched { witness: Box::new(witness), met: Mutex::default() };
+        Self { watched: Some(watched.into()), listed: None }
+    }
+
+    #[must_use]
+    pub fn within(self, confines: Confines, hidden: Hidden) -> Self {
+        Self { listed: Some((confines, hidden).into()), ..self }
+    }
+
+    pub(crate) fn confines(&self) -> Confines {
+        self.listed.as_ref().map_or_else(Confines::whole_volume, |listed| listed.0.clone())
+    }
+
+    /// The files and directories on which a mount has been met.
+    pub(crate) fn mount_points(&self) -> BTreeSet<Ino> {
+        let inos = |watched: &Arc<Watched>| watched.met.lock().iter().map(|(.., ino)| *ino).collect();
+        self.watched.as_ref().map(inos).unwrap_or_default()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_none()
+        self.watched.is_none() && self.listed.as_ref().is_none_or(|listed| listed.1.is_empty())
     }
 
     pub(super) fn is_known(&self, dir: Ino, name: &[u8], ino: Ino) -> bool {
-        self.0.as_ref().is_some_and(|watched| watched.met.lock().contains(&(dir, name.to_vec(), ino)))
+        self.listed.as_ref().is_some_and(|listed| listed.1.contains(dir, name, ino))
+            || self
+                .watched
+                .as_ref()
+                .is_some_and(|watched| watched.met.lock().contains(&(dir, name.to_vec(), ino)))
     }
 
     /// Keeps the hits before the first that goes astray.
     pub(super) async fn vouch_for(&self, found: Found) -> Result<(Found, Option<Astray>)> {
-        let Some(watched) = self.0.as_ref().filter(|_| !found.hits.is_empty()) else {
+        let Some(watched) = self.watched.as_ref().filter(|_| !found.hits.is_empty()) else {
             return Ok((found, None));
         };
         let (mut found, astray) = watched.witness.follow(found).await?;

@@ -4,6 +4,7 @@
 //! that node's lease is over. So does each new connection, since a notice may have been lost with the last.
 
 mod feed;
+mod masks;
 mod temporary;
 mod view;
 
@@ -18,6 +19,7 @@ use shoal_format::wire::{Call, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
 
 pub use self::feed::{ChangeKind, ChangeQuery, Changed, Until};
+pub use self::masks::{Confines, Hidden};
 pub use self::temporary::Temporary;
 pub use self::view::Image;
 use crate::state::{Core, Ending, State};

@@ -19,6 +19,7 @@ use shoal_format::{Filter, Ino};
 
 use self::round::Round;
 use self::side::Side;
+use super::masks::Masks;
 use crate::{Caller, Error, Node, Result};
 
 const LANE: Lane = Lane::Query { is_long: true };
@@ -77,6 +78,7 @@ struct Viewer {
     query: ChangeQuery,
     top: Ino,
     caller: Caller,
+    masks: Masks,
 }
 
 struct Feed {
@@ -107,12 +109,13 @@ impl Node {
                 "changes are listed from a live directory, not from one in a snapshot",
             ));
         }
-        let first = Side::named(self, &query.since).await?;
-        let second = match &query.until {
-            Until::Snapshot(name) => Side::named(self, name).await?,
-            Until::Now | Until::Follow => Side::temporary(self, self.temporary_snapshot().await?).await?,
+        let masks = caller.covered.confines().resolve(&self.core).await?;
+        let viewer = Viewer { node: self.clone(), query, top, caller, masks };
+        let first = Side::named(&viewer, &viewer.query.since).await?;
+        let second = match &viewer.query.until {
+            Until::Snapshot(name) => Side::named(&viewer, name).await?,
+            Until::Now | Until::Follow => Side::temporary(&viewer, self.temporary_snapshot().await?).await?,
         };
-        let viewer = Viewer { node: self.clone(), query, top, caller };
         for side in [&first, &second] {
             side.check_way_to_top(&viewer).await?;
         }
@@ -151,7 +154,7 @@ impl Feed {
                 Err(error) => return Err(error),
             }
         };
-        self.round.go_on_to(&self.viewer, Side::temporary(node, later).await?);
+        self.round.go_on_to(&self.viewer, Side::temporary(&self.viewer, later).await?);
         Ok(())
     }
 }

@@ -192,7 +192,7 @@ impl Round {
             let mut judging = Vec::new();
             for (delta, versions) in some {
                 for (version, side) in versions.iter_mut().zip(&self.sides) {
-                    version.links.retain(|(dir, _)| side.is_open(*dir));
+                    version.links.retain(|link| side.shows(link, delta.ino));
                     if viewer.query.filter.is_some() && !version.links.is_empty() {
                         judging.push(version.try_filter(viewer, side, delta.ino));
                     }

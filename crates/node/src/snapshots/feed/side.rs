@@ -9,7 +9,7 @@ use shoal_disk::recover::read_image;
 use shoal_format::catalog::Catalog;
 use shoal_format::filter::Stat;
 use shoal_format::inode::{ACCESS_ACL, Inode};
-use shoal_format::item::Stamp;
+use shoal_format::item::{Entry, Stamp};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::pieces::{self, PIECE_BYTES};
@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 use super::Viewer;
 use crate::search::Facts;
 use crate::snapshots::Temporary;
+use crate::snapshots::masks::{Hidden, Names};
 use crate::snapshots::view::layers_of;
 use crate::{Caller, Error, Node, Result};
 
@@ -39,6 +40,7 @@ pub struct Side {
     pub catalog: Arc<Catalog>,
     /// With each directory, all above it, up to the top or the root.
     dirs: BTreeMap<Ino, Directory>,
+    hidden: Hidden,
 }
 
 struct Directory {
@@ -48,24 +50,26 @@ struct Directory {
 }
 
 impl Side {
-    pub async fn named(node: &Node, name: &str) -> Result<Self> {
+    pub async fn named(viewer @ Viewer { node, .. }: &Viewer, name: &str) -> Result<Self> {
         let (id, all) = (node.find_snapshot(name).await?, node.known_snapshots().await?);
-        let side = Self::read(node, all.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await;
+        let side = Self::read(viewer, all.iter().find(|it| it.id == id).ok_or(Problem::Deleted)?).await;
         if side.is_err() {
             node.check_listed(id).await?;
         }
         side
     }
 
-    pub async fn temporary(node: &Node, temporary: Temporary) -> Result<Self> {
-        let side = Self::read(node, &temporary.snapshot).await?;
+    pub async fn temporary(viewer: &Viewer, temporary: Temporary) -> Result<Self> {
+        let side = Self::read(viewer, &temporary.snapshot).await?;
         Ok(Self { temporary: Some(temporary), ..side })
     }
 
-    async fn read(node: &Node, snapshot: &Snapshot) -> Result<Self> {
+    async fn read(Viewer { node, masks, .. }: &Viewer, snapshot: &Snapshot) -> Result<Self> {
         let volume = node.core.volume.clone();
         let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog.retrying_damage());
-        Ok(Self { id: snapshot.id, temporary: None, volume, catalog, dirs: BTreeMap::new() })
+        let (dirs, hidden) = Default::default();
+        let side = Self { id: snapshot.id, temporary: None, volume, catalog, dirs, hidden };
+        Ok(Self { hidden: masks.hidden_in(&side).await?, ..side })
     }
 
     /// It will be read no more.
@@ -82,15 +86,22 @@ impl Side {
         }
     }
 
-    /// The caller has the live directory open. That says nothing of whether it could get there under `.snapshots`.
-    pub async fn check_way_to_top(&self, Viewer { top, caller, .. }: &Viewer) -> Result<()> {
-        let mut at = *top;
+    /// The caller has the live directory open. That says nothing of whether it could get to where that directory was then,
+    /// which may have been closed to it, under a mask, or outside its mount.
+    pub async fn check_way_to_top(&self, Viewer { top, caller, masks, .. }: &Viewer) -> Result<()> {
+        let (mut at, mut is_within) = (*top, false);
         for _ in 0..MAX_SEARCH_DEPTH {
+            is_within |= at == masks.root || masks.root == Ino::ROOT && self.hidden.is_empty();
+            if self.temporary.is_some() || is_within && caller.reads_everything {
+                return Ok(());
+            }
             let Some(inode) = self.inodes(&[at]).await?.remove(0) else { return Ok(()) };
             let inode = Inode::decode(&inode)?;
-            if at != *top && !self.allows(caller, &[Caller::SEARCH], at, &inode).await? {
+            let is_outside =
+                !is_within && (at == Ino::ROOT || self.hidden.contains(inode.parent, &inode.name, at));
+            if is_outside || at != *top && !self.allows(caller, &[Caller::SEARCH], at, &inode).await? {
                 return Err(Error::Denied);
-            } else if at == Ino::ROOT || caller.reads_everything || self.temporary.is_some() {
+            } else if at == Ino::ROOT {
                 return Ok(());
             }
             at = inode.parent;
@@ -208,6 +219,7 @@ impl Side {
             for (&dir, inode) in dirs.iter().zip(self.inodes(&dirs).await?) {
                 let inode = Inode::decode(&inode.ok_or(BROKEN)?)?;
                 let is_open = !covered.contains(&dir)
+                    && !self.hidden.contains(inode.parent, &inode.name, dir)
                     && self.allows(&viewer.caller, &[Caller::READ, Caller::SEARCH], dir, &inode).await?;
                 let link = (inode.parent, inode.name);
                 if !is_open || dir == viewer.top || dir == Ino::ROOT {
@@ -235,6 +247,11 @@ impl Side {
         self.dirs[&dir].is_open
     }
 
+    /// Whether the caller could find `ino` by this name.
+    pub fn shows(&self, (dir, name): &Link, ino: Ino) -> bool {
+        self.is_open(*dir) && !self.hidden.contains(*dir, name, ino)
+    }
+
     /// For a name in an open directory.
     pub fn path(&self, top: Ino, link: &Link) -> Vec<u8> {
         let upwards =
@@ -245,8 +262,14 @@ impl Side {
     }
 }
 
+impl Names for Side {
+    async fn entry(&self, key: &Key) -> Result<Option<Entry>> {
+        Ok(self.scan(key.only()).await?.first().map(|(_, entry)| Entry::decode(entry)).transpose()?)
+    }
+}
+
 impl Viewer {
-    /// Those that other mounts hide from the caller. Mounts have no past, so this goes by where each file is now.
+    /// Those on which the caller's kernel says that a mount lies now. A rename can keep one out of its table's [`Hidden`].
     pub(super) async fn covered_among(&self, inos: &[Ino]) -> Result<BTreeSet<Ino>> {
         if self.caller.covered.is_empty() {
             return Ok(BTreeSet::new());
@@ -263,6 +286,6 @@ impl Viewer {
                 }
             }
         }
-        Ok(&found[0] - &found[1])
+        Ok(&(&found[0] - &found[1]) & &self.caller.covered.mount_points())
     }
 }

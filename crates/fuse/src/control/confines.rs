@@ -1,0 +1,96 @@
+//! Reads a caller's root and masks from its table of mounts. Snapshots need that: no mount lies on their names.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use shoal_format::Ino;
+use shoal_node::{Confines, Error, Node, Result};
+
+use super::conversation::Device;
+use crate::credentials::Thread;
+use crate::memo::Memo;
+use crate::mount_table::{self, Entry};
+use crate::owners::Asker;
+
+/// For the paths of one caller's masks.
+const MOST_BYTES: usize = 1 << 20;
+
+/// The masks on all the caller's mounts of the volume's root, through which it may have come to `.snapshots`.
+pub async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines> {
+    // One that we can't see is in an outer namespace, and so in no container of ours.
+    if asker.thread == 0 || asker.may_unmount() {
+        return Ok(Confines::whole_volume());
+    }
+    let reading = node.env().blocking(move || {
+        thread_local!(static IS_BARE: Memo<(u32, Device), bool> = const { Memo::new() });
+        let read = || read(asker.thread, device);
+        let is_bare = || read().is_ok_and(|confines| !confines.has_masks());
+        match IS_BARE.with(|memo| memo.get((asker.thread, device), is_bare)) {
+            true => Ok(Confines::whole_volume()),
+            false => read(),
+        }
+    });
+    reading.await
+}
+
+/// This blocks.
+fn read(thread: u32, device: Device) -> Result<Confines> {
+    let table = match mount_table::read(thread) {
+        Ok(table) => table,
+        // `/proc` hides other users from a node that isn't root's.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !crate::is_root() => Vec::new(),
+        Err(_) => return Err(Error::Denied),
+    };
+    let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+    let ours = || table.iter().filter(|mount| mount.device == device.as_bytes());
+    // A table shows only what is beneath the caller's root. In a user namespace of its own, anybody can move that.
+    if ours().next().is_none() && !Thread(thread).has_our_users() {
+        return Err(Error::Denied);
+    }
+    let whole = ours().filter(|mount| mount.root == Path::new("/")).map(|mount| mount.id);
+    Ok(Confines { masks: masks(&table, whole), ..Confines::whole_volume() })
+}
+
+/// Those of the mount `id`. `root` is its root directory, if that is known.
+pub fn of_mount(table: &[Entry], id: u64, root: Option<Ino>) -> Confines {
+    let path = table.iter().find(|mount| mount.id == id && root.is_none()).map(|mount| relative(&mount.root));
+    Confines {
+        root: (root.unwrap_or(Ino::ROOT), path.map(PathBuf::from).unwrap_or_default()),
+        masks: masks(table, [id]),
+    }
+}
+
+fn relative(path: &Path) -> &Path {
+    path.strip_prefix("/").unwrap_or(path)
+}
+
+/// From the roots of these mounts. One that isn't in the table holds the caller's root, which then counts as its own.
+fn masks(table: &[Entry], ids: impl IntoIterator<Item = u64>) -> Option<Vec<PathBuf>> {
+    let (by_id, mut children) = (
+        HashMap::<_, _>::from_iter(table.iter().map(|mount| (mount.id, mount))),
+        HashMap::<_, Vec<_>>::new(),
+    );
+    for mount in table.iter().filter(|mount| mount.parent != mount.id) {
+        children.entry(mount.parent).or_default().push(mount);
+    }
+    let (mut masks, mut bytes) = (Vec::new(), 0);
+    for id in ids {
+        let (own, mut pending) = (by_id.get(&id), children.remove(&id).unwrap_or_default());
+        while let Some(mount) = pending.pop() {
+            let path = own.map_or(Some(relative(&mount.at)), |own| mount.at.strip_prefix(&own.at).ok())?;
+            // A directory that is bound onto itself, to make it read-only say, hides nothing.
+            let is_itself = match own {
+                Some(own) => mount.device == own.device && mount.root.strip_prefix(&own.root) == Ok(path),
+                None => mount.is_shoal && mount.root.ends_with(path),
+            };
+            if is_itself {
+                pending.extend(children.remove(&mount.id).unwrap_or_default());
+            } else if !path.as_os_str().is_empty() {
+                bytes += size_of::<PathBuf>() + path.as_os_str().len();
+                masks.push((bytes <= MOST_BYTES).then(|| path.to_owned())?);
+            }
+        }
+    }
+    Some(masks)
+}

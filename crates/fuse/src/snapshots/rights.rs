@@ -1,0 +1,50 @@
+//! A snapshot gives nobody a right beyond reading its files.
+//!
+//! It shares the mount's flags, so the kernel would honour its set-ID bits, capabilities and devices, long after root has
+//! removed them. They must still show, or `cp -a` couldn't restore them. And the kernel knows nothing of masks there.
+
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, FileType, Result};
+
+use super::{Located, Snapshots};
+use crate::control::confines;
+use crate::owners::Asker;
+
+const CAPABILITIES_XATTR: &[u8] = b"security.capability";
+
+impl Snapshots {
+    /// Every path into a snapshot comes here name by name, since the kernel keeps none of those.
+    pub(super) async fn check_lookup(
+        &self,
+        asker: Asker,
+        dir: &Located,
+        name: &[u8],
+        found: &Attr,
+    ) -> Result<()> {
+        // The kernel opens a device without asking us. Number 0 is a whiteout.
+        let is_device =
+            matches!(found.file_type, FileType::CharDevice | FileType::BlockDevice) && found.rdev != 0;
+        if is_device && !asker.may_make_devices() && !asker.administers() {
+            return Err(Error::Denied);
+        }
+        let confines = confines::of_volume(&dir.view, asker, self.mounted.device()).await?;
+        if dir.view.hidden_by(&confines).await?.contains(dir.ino, name, found.ino) {
+            Err(Error::Denied)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// For the `open` of an `execve`.
+    pub(super) async fn check_run(&self, ino: Ino) -> Result<()> {
+        let Located { view, ino, .. } = self.locate(ino).await?;
+        let mode = u32::from(view.stat(ino).await?.mode);
+        if mode & libc::S_ISUID != 0 || !mode & (libc::S_ISGID | libc::S_IXGRP) == 0 {
+            return Err(Error::Denied);
+        }
+        match view.get_xattr(ino, CAPABILITIES_XATTR).await {
+            Err(Error::NoAttribute) => Ok(()),
+            found => found.and(Err(Error::Denied)),
+        }
+    }
+}

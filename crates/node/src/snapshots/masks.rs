@@ -1,0 +1,145 @@
+//! What a caller's mounts keep from it in a snapshot.
+//!
+//! A *mask* is a mount that covers a live name. Mounts have no past, so in a snapshot a mask hides all that it could stand
+//! for: the covered directory wherever that was, and whatever had the mask's path, from any of the directories above it.
+
+use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use shoal_format::inode::FileType;
+use shoal_format::item::Entry;
+use shoal_format::lock::Intent;
+use shoal_format::{Ino, Key};
+
+use crate::state::Core;
+use crate::txn::Effect;
+use crate::{Error, Node, Result};
+
+const TOO_MANY: Error = Error::Invalid("too many other mounts lie on this one");
+const NO_ROOT: Error =
+    Error::Invalid("the directory that is mounted here has been moved or removed; try again");
+
+/// How far a caller's mount reaches.
+#[derive(Clone)]
+pub struct Confines {
+    /// Its root, as a directory and a relative path from that.
+    pub root: (Ino, PathBuf),
+    /// Relative to that root. `None` if there are too many to list.
+    pub masks: Option<Vec<PathBuf>>,
+}
+
+/// The same, as found in the live volume.
+pub struct Masks {
+    pub root: Ino,
+    /// Each path, and the directories in which its names are looked up.
+    ways: Vec<(PathBuf, Vec<Ino>)>,
+    covered: Vec<(Key, Entry)>,
+}
+
+/// What is out of reach in one snapshot.
+#[derive(Default)]
+pub struct Hidden {
+    names: BTreeSet<Key>,
+    directories: BTreeSet<Ino>,
+}
+
+/// A state of the volume in which names can be looked up.
+pub(crate) trait Names: Sync {
+    fn entry(&self, key: &Key) -> impl Future<Output = Result<Option<Entry>>> + Send;
+}
+
+impl Names for Core {
+    async fn entry(&self, key: &Key) -> Result<Option<Entry>> {
+        let reading = self.transact(Effect::Reads, |txn| {
+            txn.lock(key.only(), Intent::Read)?;
+            txn.decode(key, Entry::decode)
+        });
+        reading.await
+    }
+}
+
+/// The directories on the way, as far as that leads, and the last name if it is reached.
+async fn follow(names: &impl Names, from: Ino, path: &Path) -> Result<(Vec<Ino>, Option<(Key, Entry)>)> {
+    let (mut dirs, mut last) = (Vec::new(), None::<(Key, Entry)>);
+    for name in path {
+        let dir = match last {
+            None => from,
+            Some((_, Entry { ino, file_type: FileType::Directory })) => ino,
+            Some(_) => return Ok((dirs, None)),
+        };
+        dirs.push(dir);
+        let key = Key::entry(dir, name.as_bytes());
+        let Some(entry) = names.entry(&key).await? else { return Ok((dirs, None)) };
+        last = Some((key, entry));
+    }
+    shoal_env::yield_now().await;
+    Ok((dirs, last))
+}
+
+impl Confines {
+    pub fn whole_volume() -> Self {
+        Self { root: (Ino::ROOT, PathBuf::new()), masks: Some(Vec::new()) }
+    }
+
+    pub fn has_masks(&self) -> bool {
+        self.masks.as_ref().is_none_or(|masks| !masks.is_empty())
+    }
+
+    pub(crate) async fn resolve(&self, live: &Core) -> Result<Masks> {
+        let root = match &self.root {
+            (dir, path) if path.as_os_str().is_empty() => *dir,
+            (dir, path) => follow(live, *dir, path).await?.1.ok_or(NO_ROOT)?.1.ino,
+        };
+        let mut masks = Masks { root, ways: Vec::new(), covered: Vec::new() };
+        for path in self.masks.as_ref().ok_or(TOO_MANY)? {
+            let (dirs, last) = follow(live, root, path).await?;
+            masks.ways.push((path.clone(), dirs));
+            masks.covered.extend(last);
+        }
+        Ok(masks)
+    }
+}
+
+impl Masks {
+    pub(crate) async fn hidden_in(&self, snapshot: &impl Names) -> Result<Hidden> {
+        let mut hidden = Hidden::default();
+        for (_, Entry { ino, file_type }) in &self.covered {
+            hidden.directories.extend((*file_type == FileType::Directory).then_some(ino));
+        }
+        for (path, dirs) in &self.ways {
+            let mut rest = path.iter();
+            for dir in dirs {
+                hidden.names.extend(follow(snapshot, *dir, rest.as_path()).await?.1.map(|(key, _)| key));
+                rest.next();
+            }
+        }
+        Ok(hidden)
+    }
+}
+
+impl Hidden {
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.directories.is_empty()
+    }
+
+    /// `ino` has this name in `dir`.
+    pub fn contains(&self, dir: Ino, name: &[u8], ino: Ino) -> bool {
+        self.directories.contains(&ino)
+            || !self.names.is_empty() && self.names.contains(&Key::entry(dir, name))
+    }
+}
+
+impl Node {
+    /// What those masks hide here. This may be the view of a snapshot.
+    pub async fn hidden_by(&self, confines: &Confines) -> Result<Hidden> {
+        if !confines.has_masks() {
+            return Ok(Hidden::default());
+        }
+        let live = match &self.core.image {
+            Some(image) => image.live.upgrade().ok_or(Error::Left)?,
+            None => self.core.clone(),
+        };
+        confines.resolve(&live).await?.hidden_in(&*self.core).await
+    }
+}
