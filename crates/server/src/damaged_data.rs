@@ -1,6 +1,6 @@
 //! The files whose data a node or the scrub has failed to read, for the status and the alerts. Nothing is decided by it.
 //!
-//! A file stays on the list until that sector reads right, or is no longer part of it. The scrub journals the list,
+//! A file stays on the list until all of its data reads right. The scrub journals the list,
 //! and nodes also tell each new leader what they have met.
 
 use std::collections::BTreeMap;
@@ -20,6 +20,8 @@ use crate::locks::Locks;
 const MOST_FILES: usize = 256;
 /// Renames may make the way up seem endless.
 const MOST_NAMES: usize = 256;
+/// How much is read between two pauses, of files that may be sound again.
+const SECTORS_PER_ROUND: u64 = (128 << 20) / SECTOR;
 
 pub struct DamagedData {
     env: Env,
@@ -98,21 +100,48 @@ impl DamagedData {
         self.sectors().iter().map(report).collect()
     }
 
+    /// Reads on through a file whose listed sector is no longer bad, since others may be. True once all of it has read right.
+    async fn is_rest_sound(&self, ino: Ino, next_span: &mut u64, budget: &mut u64) -> bool {
+        while *budget > 0 {
+            let Some((sectors, next)) = self.locks.committed_sectors(ino, *next_span).await else { break };
+            *budget = budget.saturating_sub(sectors.len() as u64 + 1);
+            if self.volume.read_sectors(&Vec::from_iter(sectors.iter().map(|it| it.ptr))).await.is_err() {
+                for sector in sectors {
+                    match self.is_damaged(sector).await {
+                        Some(false) => continue,
+                        Some(true) => _ = self.files.lock().entry(ino).and_modify(|file| file.0 = sector),
+                        None => {}
+                    }
+                    return false;
+                }
+            }
+            let Some(next) = next else { return true };
+            *next_span = next;
+        }
+        false
+    }
+
     /// Runs for as long as this server leads.
     pub async fn recheck(self: Arc<Self>, settings: Settings) -> Result<()> {
+        let mut next_spans = BTreeMap::new();
         loop {
-            for sector in self.sectors() {
+            let mut budget = SECTORS_PER_ROUND;
+            for sector @ FileSector { ino, .. } in self.sectors() {
+                let mut next_span = next_spans.remove(&ino).unwrap_or(0);
                 if self.is_damaged(sector).await == Some(false) {
-                    self.files.lock().remove(&sector.ino);
-                    let inode = sector.ino.0;
-                    warn!(
-                        event = "data_mended",
-                        inode, "damaged data reads right again, or has been deleted"
-                    );
-                } else {
-                    let path = self.path_of(sector.ino).await;
-                    self.files.lock().entry(sector.ino).and_modify(|file| file.1 = path);
+                    if self.is_rest_sound(ino, &mut next_span, &mut budget).await {
+                        self.files.lock().remove(&ino);
+                        let inode = ino.0;
+                        warn!(
+                            event = "data_mended",
+                            inode, "damaged data reads right again, or has been deleted"
+                        );
+                        continue;
+                    }
+                    next_spans.insert(ino, next_span);
                 }
+                let path = self.path_of(ino).await;
+                self.files.lock().entry(ino).and_modify(|file| file.1 = path);
             }
             self.env.sleep(8 * settings.heartbeat).await;
         }

@@ -334,10 +334,16 @@ impl Mounted {
         })
     }
 
-    pub fn open_dir(&self, uid: u32, ino: Ino) -> Result<FileHandle> {
+    /// It counts against the user's share until [`Mounted::close_dir`].
+    pub fn handle_for_dir(&self, uid: u32) -> Result<FileHandle> {
         let handle =
             self.shares.may_open(uid).then(|| FileHandle(self.next_handle())).ok_or(Error::TooManyOpen)?;
         self.shares.add(uid, None, handle.0);
+        Ok(handle)
+    }
+
+    pub fn open_dir(&self, uid: u32, ino: Ino) -> Result<FileHandle> {
+        let handle = self.handle_for_dir(uid)?;
         let (listing, conversation) =
             (Listing::new(self.listings.of(uid), self.offsets.clone()), Conversation::default());
         self.open_dirs.lock().insert((ino, handle.0));

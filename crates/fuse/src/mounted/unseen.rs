@@ -57,7 +57,7 @@ impl Mounted {
         self.lent_names.see_lock(dir);
     }
 
-    pub(super) async fn look_up_own(&self, dir: Ino, name: Vec<u8>) -> Arc<OwnLookup> {
+    pub async fn look_up_own(&self, dir: Ino, name: Vec<u8>) -> Arc<OwnLookup> {
         OwnLookup::start(self.node.env(), self.way_to(dir), self.trail(dir).await, name)
     }
 

@@ -21,9 +21,9 @@ const DOTS: u64 = 2;
 
 type Shared = Arc<futures::lock::Mutex<Directory>>;
 
-/// The last handle, and those that are open.
+/// By their handles.
 #[derive(Default)]
-pub struct Directories(Mutex<(u64, HashMap<u64, Shared>)>);
+pub struct Directories(Mutex<HashMap<u64, Shared>>);
 
 #[derive(Default)]
 pub struct Directory {
@@ -33,19 +33,16 @@ pub struct Directory {
 }
 
 impl Directories {
-    pub fn open(&self) -> FileHandle {
-        let (last, all) = &mut *self.0.lock();
-        *last += 1;
-        all.insert(*last, Arc::default());
-        FileHandle(*last)
+    pub fn open(&self, handle: FileHandle) {
+        self.0.lock().insert(handle.0, Arc::default());
     }
 
     pub fn get(&self, handle: FileHandle) -> Result<Shared> {
-        self.0.lock().1.get(&handle.0).cloned().ok_or(Error::NotDir)
+        self.0.lock().get(&handle.0).cloned().ok_or(Error::NotDir)
     }
 
     pub fn close(&self, handle: FileHandle) {
-        let closed = self.0.lock().1.remove(&handle.0);
+        let closed = self.0.lock().remove(&handle.0);
         drop(closed);
     }
 }

@@ -10,11 +10,13 @@ mod numbers;
 mod rights;
 mod router;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{FileAttr, Generation, ReplyEntry};
-use shoal_format::{Ino, SnapshotId};
+use parking_lot::Mutex;
+use shoal_format::{Ino, SnapshotId, snapshot};
 use shoal_node::{Attr, Error, Node, Result};
 
 use self::directories::Directories;
@@ -28,10 +30,14 @@ use crate::owners::Asker;
 
 /// For how long the kernel may go by what it was told. Only that of a deleted snapshot ever runs out to any purpose.
 const KEPT_FOR: &Duration = &Duration::from_secs(60);
+/// For the kernel to tell us of all the inodes that it has dropped.
+const FORGETTING: Duration = Duration::from_secs(5);
 
 struct Snapshots {
     mounted: Arc<Mounted>,
     in_use: InUse,
+    /// The name under which each was last looked up.
+    names: Mutex<HashMap<Prefix, Vec<u8>>>,
     directories: Directories,
 }
 
@@ -82,7 +88,24 @@ impl Snapshots {
         let found =
             node.known_snapshots().await?.iter().find(|it| it.name.as_bytes() == name).map(|it| it.id);
         let id = found.ok_or(Error::NotFound)?;
+        self.free_numbers_for(id, name).await;
         Ok(Located { id, view: node.open_snapshot(id).await?, ino: Ino::ROOT })
+    }
+
+    /// Has the kernel forget a deleted snapshot whose inode numbers `id` now has. It keeps any file that is still in use.
+    async fn free_numbers_for(&self, id: SnapshotId, name: &[u8]) {
+        let (env, prefix) = (self.mounted.node.env(), Prefix::of(id));
+        let is_taken = || self.in_use.snapshot(prefix).is_some_and(|owner| owner != id);
+        let former = self.names.lock().insert(prefix, name.to_vec());
+        if let Some(former) = former.filter(|former| former != name && is_taken()) {
+            // The kernel learns that the name is gone, and drops all that is beneath it.
+            let path = [snapshot::DIRECTORY.as_bytes(), &former].join(&b'/');
+            self.mounted.look_up_own(Ino::ROOT, path).await;
+        }
+        let until = env.now() + FORGETTING;
+        while is_taken() && env.now() < until {
+            env.sleep(FORGETTING / 1000).await;
+        }
     }
 
     async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {

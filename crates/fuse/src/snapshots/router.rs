@@ -30,8 +30,8 @@ fn is_ours(number: INodeNo) -> bool {
 
 impl Router {
     pub fn new(live: Requests) -> Self {
-        let (mounted, (in_use, directories)) = (live.mounted().clone(), Default::default());
-        Self { live, snapshots: Arc::new(Snapshots { mounted, in_use, directories }) }
+        let (mounted, (in_use, names, directories)) = (live.mounted().clone(), Default::default());
+        Self { live, snapshots: Arc::new(Snapshots { mounted, in_use, names, directories }) }
     }
 
     fn control(
@@ -182,13 +182,20 @@ impl Filesystem for Router {
             flags: CopyFileRangeFlags, reply: ReplyCopyFileRange) [from, to] => reply.error(Errno::EXDEV);
 
         opendir(dir: INodeNo, flags: OpenFlags, reply: ReplyOpen) [dir] =>
-            reply.opened(self.snapshots.directories.open(), FopenFlags::empty());
+            match self.snapshots.mounted.handle_for_dir(Asker::of(request).account()) {
+                Ok(handle) => {
+                    self.snapshots.directories.open(handle);
+                    reply.opened(handle, FopenFlags::empty())
+                }
+                Err(error) => reply.error(convert::errno(&error)),
+            };
         readdir(dir: INodeNo, by: FileHandle, offset: u64, reply: ReplyDirectory) [dir] => {
             let mut reply = reply;
             answer!(self, request, reply, |fs| fs.read_dir(ino(dir), by, offset, &mut reply).await, |()| reply.ok())
         };
         releasedir(dir: INodeNo, by: FileHandle, flags: OpenFlags, reply: ReplyEmpty) [dir] => {
             self.snapshots.directories.close(by);
+            self.snapshots.mounted.close_dir(ino(dir), by);
             reply.ok()
         };
 

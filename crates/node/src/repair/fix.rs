@@ -57,12 +57,17 @@ pub async fn all(
         node.write(file.ino, 0, text.as_bytes()).await?;
         report = Some(format!("{path}/{name}"));
         wait_until_closed(node, &survey.moved_files(), findings).await?;
-        for &ino in survey.casualties.keys().filter(|ino| survey.fate(**ino) == Some(Fate::Moved)) {
+        // Directories first: one that has lost its inode is known only by the names in it.
+        let dirs = survey
+            .casualties
+            .iter()
+            .filter(|(ino, it)| it.is_dir() && survey.fate(**ino) == Some(Fate::Moved));
+        for ino in Vec::from_iter(dirs.map(|(ino, _)| *ino).chain(survey.moved_files())) {
             while !fixer.move_into(found, ino).await? {}
         }
     }
     for &ino in survey.casualties.keys().filter(|ino| !survey.is_kept(**ino)) {
-        fixer.unname(ino).await?;
+        fixer.unname(ino, None).await?;
         fixer.delete_all(range::body(ino)).await?;
     }
     Ok(report)
@@ -264,8 +269,8 @@ impl Fixer<'_> {
         Ok(Some(names))
     }
 
-    /// Removes all its entries and links. Gives its inode's bytes, as they were before.
-    async fn unname(&self, ino: Ino) -> Result<Option<Value>> {
+    /// Removes all its links, and its entries but for the `spared` one. Gives its inode's bytes, as they were before.
+    async fn unname(&self, ino: Ino, spared: Option<&Key>) -> Result<Option<Value>> {
         let mut names = Vec::from_iter(self.survey.casualties[&ino].names.keys().cloned());
         let stored = self.items(Key::inode(ino).only()).next().await?.map(|(_, value)| value);
         let inode = stored.as_deref().map(Inode::decode).transpose()?.filter(|inode| inode.nlink > 0);
@@ -275,23 +280,19 @@ impl Fixer<'_> {
             names.push(link.as_link().map(|(dir, name)| Key::entry(dir, name))?);
             self.set(&link, None).await?;
         }
+        names.retain(|name| Some(name) != spared);
         for name in names {
-            let removing = self.change(|txn| {
-                txn.lock(name.only(), Intent::Write)?;
-                if txn.decode(&name, Entry::decode)?.is_none_or(|entry| entry.ino != ino) {
-                    return Ok(());
-                }
-                txn.delete(name.clone())?;
-                File::load_dir(txn, name.ino, Intent::Stamp)?.stamp(txn, 0)
-            });
-            removing.await?;
+            self.change(|txn| remove_entry(txn, &name, ino)).await?;
         }
         Ok(stored)
     }
 
     /// False if another node has changed the part of it that isn't in doubt.
     async fn move_into(&self, found: Ino, ino: Ino) -> Result<bool> {
-        let (casualty, before) = (&self.survey.casualties[&ino], self.unname(ino).await?);
+        // One name stays until the new one is made, so that a repair which is cut short leaves the next the same to do.
+        let casualty = &self.survey.casualties[&ino];
+        let last_name = casualty.names.keys().next();
+        let before = self.unname(ino, last_name).await?;
         let old = before.as_deref().map(Inode::decode).transpose()?;
         let (mut spilled_names, mut repeats) = (None, Vec::new());
         if !casualty.is_dir() {
@@ -323,6 +324,9 @@ impl Fixer<'_> {
                 return Ok(false);
             }
             let mut file = file.unwrap_or_else(|| blank(txn, ino, FileType::Regular));
+            for old in last_name.into_iter().chain([&Key::entry(found, &name)]) {
+                remove_entry(txn, old, ino)?;
+            }
             let (mut dir, key) = vacancy(txn, found, &name)?;
             if !file.is_dir() {
                 txn.lock(Key::open(ino).only(), Intent::Write)?;
@@ -392,6 +396,17 @@ impl Fixer<'_> {
             read => Ok(read?.pop()),
         }
     }
+}
+
+/// If it names `ino`.
+fn remove_entry(txn: &mut Txn, name: &Key, ino: Ino) -> Step<()> {
+    txn.lock(name.only(), Intent::Write)?;
+    let Some(entry) = txn.decode(name, Entry::decode)?.filter(|entry| entry.ino == ino) else {
+        return Ok(());
+    };
+    txn.delete(name.clone())?;
+    File::load_dir(txn, name.ino, Intent::Stamp)?
+        .stamp(txn, -i32::from(entry.file_type == FileType::Directory))
 }
 
 fn blank(txn: &Txn, ino: Ino, file_type: FileType) -> File {

@@ -107,6 +107,28 @@ impl Locks {
         Some(Span::decode(span).ok()?.0[(number % SPAN_SECTORS) as usize] == Some(ptr))
     }
 
+    /// The sectors of the file's next span from index `from` on, which may be none, and the index to go on from, if any.
+    /// `None` if that can't be read.
+    pub async fn committed_sectors(&self, ino: Ino, from: u64) -> Option<(Vec<FileSector>, Option<u64>)> {
+        let end = Key::first(ino, Kind::Entry);
+        let (mut window, items) = (Key::span(ino, from)..end.clone(), self.published.read().items());
+        let (shard, runs) = (items.main.shard_of(&window.start), items.runs(&window).collect());
+        let layers = Layers::within_reach(shard, runs, Vec::new(), &mut window, Reach::POINT);
+        let (keys, spans) = layers.scan(&self.prompt_volume, &window, &window.end, 1).await.ok()?;
+        let Some((key, span)) = spans.first() else {
+            // A page's bound may be a prefix of a key, or lie just after one.
+            let mut index = keys.end.rest.to_vec();
+            index.resize(8, 0);
+            let next = u64::from_be_bytes(index.try_into().ok()?).max(from + 1);
+            return Some((Vec::new(), (keys.end < end).then_some(next)));
+        };
+        let index = key.as_span().ok()?;
+        let numbered =
+            Span::decode(span).ok()?.0.into_iter().zip(index.checked_mul(SPAN_SECTORS)?..=u64::MAX);
+        let sectors = numbered.filter_map(|(ptr, number)| Some(FileSector { ino, number, ptr: ptr? }));
+        Some((sectors.collect(), Some(index + 1)))
+    }
+
     pub async fn committed_inode(&self, ino: Ino) -> Option<Inode> {
         Inode::decode(&self.committed(Key::inode(ino)).await?.items.first()?.1).ok()
     }

@@ -208,6 +208,39 @@ fn a_page_of_a_shard() {
 }
 
 #[test]
+fn a_snapshot_that_was_made_meanwhile_has_all_its_files_once_the_block_reads_right() {
+    run(None, async |env| {
+        let (sample, files) = sample(env).await;
+        for target in [Target::Root, Target::Leaf, Target::MiddleRoot, Target::MiddleLeaf, Target::RunLeaf] {
+            let (rig, block) = (copy_of(&sample, settings()).await, target.locate(&sample, &files).await);
+            flip(&rig, block);
+            let (running, node) = (rig.serve(false, None).await, rig.join().await);
+            assert!(!failing(&rig, &files).await.is_empty());
+            until_damage_is(&rig, &node, |listed| !listed.is_empty()).await;
+            rig.drain(&node).await;
+            node.create_snapshot("meanwhile").await.unwrap();
+            let view = node.open_snapshot(node.find_snapshot("meanwhile").await.unwrap()).await.unwrap();
+            assert!(view.get_xattr(files[VICTIM].ino, b"user.tag.late").await.is_err(), "{target:?}");
+
+            flip(&rig, block);
+            until_damage_is(&rig, &node, <[_]>::is_empty).await;
+            node.set_tag(files[VICTIM].ino, b"late", b"no longer").await.unwrap();
+            node.sync().await.unwrap();
+            rig.drain(&node).await;
+            assert_eq!(failures(&view, &files).await, (0, 0), "{target:?}");
+            for file in &files[300..310] {
+                assert_eq!(view.get_xattr(file.ino, b"user.tag.late").await.unwrap(), b"yes");
+            }
+            for file in files[250..400].iter().skip(5).step_by(10) {
+                assert_eq!(view.get_xattr(file.ino, b"user.tag.deferred").await.unwrap(), [b'x'; 100]);
+            }
+            node.leave().await.unwrap();
+            running.stop().await;
+        }
+    });
+}
+
+#[test]
 fn a_page_of_a_middle_level() {
     outlast(&[Target::MiddleRoot]);
     outlast(&[Target::MiddleLeaf]);

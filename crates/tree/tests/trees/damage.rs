@@ -205,3 +205,26 @@ fn pages_that_verify_but_form_no_tree_are_refused() {
         );
     });
 }
+
+#[test]
+fn a_change_to_a_value_that_was_not_there_is_found() {
+    block_on(async {
+        let mut subject = Subject::new(512, ONE_PART).await;
+        subject.merge(&[puts((10..200).step_by(2), b"first")]).await;
+        subject.commit(&puts([20, 30, 31], b"second"), 8).await;
+        // A node's cache has an old version of one item, and another that is gone.
+        subject.model.extend([20, 41].map(|ino| (key(ino), b"first".to_vec())));
+        subject.commit(&puts([20, 30, 40, 41, 43], b"third"), 8).await;
+
+        let share =
+            |(commit, run): &(_, std::sync::Arc<shoal_format::record::Run>)| shoal_format::work::RunShare {
+                commit: *commit,
+                root: run.root,
+                touches: run.touches.clone().into(),
+            };
+        let runs = Vec::from_iter(subject.catalog.runs.iter().map(share));
+        let found = shoal_tree::conflicts(&subject.rig.volume, &subject.catalog.main.shards[0], &runs).await;
+        let bodies = [20, 41].map(|ino| shoal_format::key::range::body(Ino(ino)));
+        assert_eq!(found.unwrap().unwrap().keys, bodies);
+    });
+}

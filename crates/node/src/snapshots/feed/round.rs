@@ -22,7 +22,7 @@ use shoal_tree::Difference;
 
 use super::side::{Link, Side};
 use super::{ChangeKind, Changed, LANE, Viewer};
-use crate::Result;
+use crate::{Error, Result};
 
 /// The files whose directories are read together.
 const BATCH: usize = 4096;
@@ -39,6 +39,9 @@ pub struct Round {
     differences: BoxStream<'static, shoal_disk::Result<Vec<Difference>>>,
     /// In order of inode. Only the last may have further differences.
     waiting: VecDeque<Delta>,
+    /// Those that have been read, and how many of them are judged together. In deep trees that is fewer.
+    unjudged: VecDeque<(Delta, [Version; 2])>,
+    batch: usize,
     /// The files that have been dealt with, unless the caller sees everything.
     done: RoaringTreemap,
     /// The entries yet to be listed of directories that are open on only one side, and that side.
@@ -100,6 +103,8 @@ impl Round {
             differences: differences(viewer, &sides),
             sides,
             waiting,
+            unjudged: VecDeque::new(),
+            batch: BATCH,
             done,
             one_sided,
             unspelled,
@@ -116,9 +121,12 @@ impl Round {
     /// The next changes, which may be none. `None` at the end.
     pub async fn step(&mut self, viewer: &Viewer) -> Result<Option<Vec<Changed>>> {
         if self.unspelled.is_empty() {
-            self.gather().await?;
-            if self.waiting.is_empty() {
-                return Ok((!self.one_sided.is_empty()).then(Vec::new));
+            if self.unjudged.is_empty() {
+                self.gather().await?;
+                if self.waiting.is_empty() {
+                    return Ok((!self.one_sided.is_empty()).then(Vec::new));
+                }
+                self.unjudged = self.read_batch(viewer).await?.into();
             }
             self.judge_batch(viewer).await?;
         }
@@ -178,16 +186,34 @@ impl Round {
         Ok(())
     }
 
-    async fn judge_batch(&mut self, viewer: &Viewer) -> Result<()> {
-        let mut files = self.read_batch(viewer).await?;
-        let dirs = |side: usize| {
-            let parents = files.iter().flat_map(|(_, versions)| &versions[side].links).map(|(dir, _)| *dir);
-            let dirs = files.iter().filter(|(_, versions)| versions[side].is_dir() && !viewer.sees_all());
-            BTreeSet::from_iter(parents.chain(dirs.map(|(delta, _)| delta.ino)))
-        };
-        let [old, new] = &mut self.sides;
-        try_join(old.load_directories(viewer, dirs(0)), new.load_directories(viewer, dirs(1))).await?;
+    /// Takes as many of the files that have been read as there is memory for, and loads their directories.
+    async fn place_batch(&mut self, viewer: &Viewer) -> Result<Vec<(Delta, [Version; 2])>> {
+        loop {
+            let count = self.batch.min(self.unjudged.len());
+            let dirs = |side: usize| {
+                let files = self.unjudged.range(..count);
+                let parents =
+                    files.clone().flat_map(|(_, versions)| &versions[side].links).map(|(dir, _)| *dir);
+                let dirs = files.filter(|(_, versions)| versions[side].is_dir() && !viewer.sees_all());
+                BTreeSet::from_iter(parents.chain(dirs.map(|(delta, _)| delta.ino)))
+            };
+            let ([old, new], is_one) = (&mut self.sides, count == 1);
+            let loading = try_join(
+                old.load_directories(viewer, dirs(0), is_one),
+                new.load_directories(viewer, dirs(1), is_one),
+            );
+            if loading.await? == (true, true) {
+                self.batch = BATCH.min(self.batch + self.batch.div_ceil(8));
+                return Ok(self.unjudged.drain(..count).collect());
+            } else if is_one {
+                return Err(Error::TooDeep(self.unjudged[0].0.ino));
+            }
+            self.batch = count.div_ceil(4);
+        }
+    }
 
+    async fn judge_batch(&mut self, viewer: &Viewer) -> Result<()> {
+        let mut files = self.place_batch(viewer).await?;
         for some in files.chunks_mut(FILES_AT_ONCE) {
             let mut judging = Vec::new();
             for (delta, versions) in some {

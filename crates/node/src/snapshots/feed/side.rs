@@ -26,8 +26,10 @@ use crate::snapshots::masks::{Hidden, Names};
 use crate::snapshots::view::layers_of;
 use crate::{Caller, Error, Node, Result};
 
-/// Directories are forgotten between batches once there are so many.
-const KEPT_DIRECTORIES: usize = 64 << 10;
+/// What one batch's directories may take. All are forgotten between batches once they take as much.
+const DIRECTORY_BYTES: usize = 4 << 20;
+/// The same for a batch of one file, which can't be cut any further.
+const ONE_FILES_BYTES: usize = 12 << 20;
 const BROKEN: Malformed = Malformed("chain of directories");
 
 /// A directory, and a name in it. The top itself is `.` in itself.
@@ -40,6 +42,8 @@ pub struct Side {
     pub catalog: Arc<Catalog>,
     /// With each directory, all above it, up to the top or the root.
     dirs: BTreeMap<Ino, Directory>,
+    /// About what those take.
+    dir_bytes: usize,
     hidden: Hidden,
 }
 
@@ -67,8 +71,8 @@ impl Side {
     async fn read(Viewer { node, masks, .. }: &Viewer, snapshot: &Snapshot) -> Result<Self> {
         let volume = node.core.volume.clone();
         let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog.retrying_damage());
-        let (dirs, hidden) = Default::default();
-        let side = Self { id: snapshot.id, temporary: None, volume, catalog, dirs, hidden };
+        let (dirs, dir_bytes, hidden) = Default::default();
+        let side = Self { id: snapshot.id, temporary: None, volume, catalog, dirs, dir_bytes, hidden };
         Ok(Self { hidden: masks.hidden_in(&side).await?, ..side })
     }
 
@@ -203,10 +207,17 @@ impl Side {
     }
 
     /// Afterwards [`Side::is_open`] and [`Side::path`] know of these directories, and perhaps of no others.
-    pub async fn load_directories(&mut self, viewer: &Viewer, mut level: BTreeSet<Ino>) -> Result<()> {
-        if self.dirs.len() > KEPT_DIRECTORIES {
-            self.dirs.clear();
+    /// False if they and those above them would take too much memory.
+    pub async fn load_directories(
+        &mut self,
+        viewer: &Viewer,
+        mut level: BTreeSet<Ino>,
+        are_one_files: bool,
+    ) -> Result<bool> {
+        if self.dir_bytes > DIRECTORY_BYTES {
+            (self.dirs, self.dir_bytes) = Default::default();
         }
+        let most_bytes = self.dir_bytes + if are_one_files { ONE_FILES_BYTES } else { DIRECTORY_BYTES };
         // Each of these is open if the one above it is.
         let mut new = BTreeMap::new();
         loop {
@@ -221,6 +232,10 @@ impl Side {
                 let is_open = !covered.contains(&dir)
                     && !self.hidden.contains(inode.parent, &inode.name, dir)
                     && self.allows(&viewer.caller, &[Caller::READ, Caller::SEARCH], dir, &inode).await?;
+                self.dir_bytes += 2 * size_of::<(Ino, Directory)>() + inode.name.len();
+                if self.dir_bytes > most_bytes {
+                    return Ok(false);
+                }
                 let link = (inode.parent, inode.name);
                 if !is_open || dir == viewer.top || dir == Ino::ROOT {
                     self.dirs.insert(dir, Directory { link, is_open: is_open && dir == viewer.top });
@@ -240,7 +255,7 @@ impl Side {
                 self.dirs.insert(dir, Directory { link, is_open });
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     pub fn is_open(&self, dir: Ino) -> bool {

@@ -1,0 +1,15 @@
+# F407: a removed set-user-ID program still gave root
+
+Found by a review of the code.
+
+**How it showed.** Root removed such a program after a backup. Any user could run it from the backup's snapshot.
+
+**Cause.** Snapshots are part of the mount, and so share its `suid` and `dev`.
+
+**Fix.** The `open` of an `execve` is refused for a file with a set-ID bit or capabilities. The kernel opens a device without asking, so a device's name is found only by a caller with `CAP_MKNOD`. For that the kernel keeps no name in a snapshot.
+
+Hiding the bits would break `cp -a`, and they can't be hidden from some users only, since all share the kernel's attributes. A second mount with `nosuid` would be missing from any bind mount that isn't recursive. An NFS client runs programs by itself, so this doesn't reach it.
+
+**Test.** The trials `removed-set-user-id-program-still-runs` and `snapshot-gives-no-privileges`.
+
+**Cost.** A request for each name of each path in a snapshot. Users can't `stat` a device there.

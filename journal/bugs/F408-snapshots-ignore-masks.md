@@ -1,0 +1,15 @@
+# F408: a container read a masked directory through `.snapshots`
+
+Found by a review of the code.
+
+**How it showed.** A directory was covered by a tmpfs. Its files could be read in any snapshot.
+
+**Cause.** A mount lies on one live name, and the kernel knows of no tie between that and a snapshot's.
+
+**Fix.** Each lookup in a snapshot reads its caller's masks from its table of mounts (`fuse/control/confines.rs`). A mask hides the covered directory's inode, and whatever had its path from any directory above it (`node/snapshots/masks.rs`). Searches go by the same. Refusing all snapshots to a caller with any mask was simpler, but one tmpfs on a host would have ended restores for all its users.
+
+**What is left,** by reading: a caller that can make a user namespace can bind a snapshot and drop the masked mount from its table. That looks the same as a rootless container that was given a snapshot.
+
+**Test.** The trials `snapshot-shows-a-covered-directory` and `masks-hold-in-a-snapshot`.
+
+**Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks.
