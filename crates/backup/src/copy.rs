@@ -1,14 +1,14 @@
 //! Makes single files of the destination equal to a snapshot's.
 //!
-//! No file is overwritten: its successor is written aside, and renamed over it. A file that can't be copied doesn't
-//! hold up the others, but fails the run at its end.
+//! No file is overwritten: its successor is written aside, saved, and renamed over it. A file that can't be copied doesn't
+//! hold up the others, but becomes an exception.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,28 +18,35 @@ use rustix::fs::{CWD, FileType, Mode, SeekFrom};
 use rustix::io::Errno;
 use shoal_format::Ino;
 
+use crate::complaints::Complaints;
+use crate::exceptions::{Exceptions, Reason};
 use crate::marker::Marker;
 use crate::source::paths_of;
-use crate::tree::{Entry, Place, Tree, join, split, unless};
-use crate::{Progress, about};
+use crate::staging::Staging;
+use crate::tree::{Entry, Place, Tree, depth, split};
+use crate::{Backup, Progress, about};
 
 const PIECE: u64 = 1 << 20;
 /// No smaller file is asked where its holes are.
 const SECTOR: u64 = shoal_format::limits::SECTOR;
-/// So many files that fail are taken for a failure of either side.
-const MAX_FAILURES: usize = 100;
 
 pub struct Copier<'a> {
     pub original: Tree,
     pub copy: &'a Tree,
+    pub staging: &'a Staging<'a>,
     /// As it was before this attempt.
     pub marker: Marker,
-    pub progress: &'a Progress,
-    /// A directory in the destination's top, for files on their way. It is there only during a run.
-    pub staging: Vec<u8>,
-    /// The files with several names, which are left until all directories are there.
-    linked: Mutex<BTreeSet<Ino>>,
-    failures: Mutex<Vec<io::Error>>,
+    progress: &'a Progress,
+    syncs_each_file: bool,
+    /// The exceptions as this attempt began, and those that it has found.
+    pub known: Exceptions,
+    pub found: Mutex<Exceptions>,
+    pub complaints: Mutex<Complaints>,
+    /// The files with several names, which are left until all directories are there. Each says whether it is suspect.
+    linked: Mutex<BTreeMap<Ino, bool>>,
+    /// What the snapshot lacks, to be removed with all beneath it.
+    pub surplus: Mutex<Vec<Vec<u8>>>,
+    unfinished_directories: Mutex<BTreeSet<Vec<u8>>>,
 }
 
 pub fn at(path: &[u8]) -> impl Fn(io::Error) -> io::Error {
@@ -47,133 +54,200 @@ pub fn at(path: &[u8]) -> impl Fn(io::Error) -> io::Error {
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(original: Tree, copy: &'a Tree, marker: &Marker, progress: &'a Progress) -> Self {
-        let (staging, (linked, failures)) =
-            (format!(".shoal-incomplete-{:08x}", marker.id), Default::default());
-        Self { original, copy, marker: marker.clone(), progress, staging: staging.into(), linked, failures }
+    pub fn new(backup: &Backup<'a>, original: Tree, known: Exceptions) -> io::Result<Self> {
+        let Backup { copy, staging, progress, .. } = *backup;
+        let (marker, syncs_each_file) = (backup.marker.clone(), copy.ignores_sync()?);
+        let (found, complaints, linked, surplus, unfinished_directories) = Default::default();
+        Ok(Self {
+            original,
+            copy,
+            staging,
+            marker,
+            progress,
+            syncs_each_file,
+            known,
+            found,
+            complaints,
+            linked,
+            surplus,
+            unfinished_directories,
+        })
     }
 
     pub fn check_cancelled(&self) -> io::Result<()> {
-        if self.progress.is_cancelled.load(Relaxed) { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
+        self.progress.check_cancelled()
     }
 
-    pub fn make_staging(&self) -> io::Result<()> {
-        if self.original.find(&self.staging)?.is_some() {
-            return Err(at(&self.staging)(io::Error::other(
-                "a backup needs this name for itself; rename the original, and use --repair",
-            )));
-        }
-        self.make_directory(&self.staging)
-    }
-
-    pub fn make_directory(&self, path: &[u8]) -> io::Result<()> {
-        unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(self.copy.place(path)?.path()))
-            .map(drop)
-    }
-
-    pub fn staged(&self, name: &str) -> io::Result<Place> {
-        self.copy.place(&join(&self.staging, name.as_bytes()))
-    }
-
-    /// Once its entries are all there.
-    pub fn finish_directory(&self, path: &[u8]) -> io::Result<()> {
-        self.attempt(path, || self.copy.at(path)?.take_attributes_of(&self.original.at(path)?))
-    }
-
-    /// Fails unless everything has been copied.
-    pub fn conclude(&self) -> io::Result<()> {
-        self.check_failures(1)?;
-        self.copy.remove_all(&self.staging)?;
-        self.copy.top()?.take_attributes_of(&self.original.top()?)
-    }
-
-    pub fn attempt(&self, path: &[u8], work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.check_cancelled()?;
+    pub fn count_name(&self) -> io::Result<()> {
         self.progress.seen.fetch_add(1, Relaxed);
-        let Err(error) = work() else { return Ok(()) };
-        self.failures.lock().push(at(path)(error));
-        self.check_failures(MAX_FAILURES)
+        self.check_cancelled()
     }
 
-    fn check_failures(&self, too_many: usize) -> io::Result<()> {
-        let failures = self.failures.lock();
-        let Some(first) = failures.first().filter(|_| failures.len() >= too_many) else { return Ok(()) };
-        let others = if failures.len() > 1 {
-            format!(", and {} more failed", failures.len() - 1)
-        } else {
-            String::new()
-        };
-        let advice = "run it again to go on, or with --repair once you have changed the original";
-        Err(io::Error::new(first.kind(), format!("the backup is incomplete: {first}{others}; {advice}")))
-    }
-
-    /// For anything but a directory. If `is_suspect` is false, a copy that is there has the right contents.
-    pub fn put(&self, path: &[u8], original: &Entry, is_suspect: bool) -> io::Result<()> {
-        if original.status.nlink() > 1 {
-            self.linked.lock().insert(Ino(original.status.ino()));
-            return Ok(());
+    /// Those of the directory at `path`, on either side, but for the one that the backup needs for itself.
+    pub fn names_in(&self, path: &[u8], dir: &Entry) -> io::Result<BTreeSet<Vec<u8>>> {
+        let mut names = dir.names()?;
+        if path == b"." {
+            names.remove(&self.staging.path);
         }
-        self.put_names(&[path], original, |_| is_suspect)
+        Ok(names)
     }
 
-    /// Does what [`Copier::put`] has left, and gives the directories of those files.
-    pub fn put_linked(&self, is_suspect: impl Fn(&[u8]) -> bool + Sync) -> io::Result<BTreeSet<Vec<u8>>> {
-        let linked = std::mem::take(&mut *self.linked.lock());
-        let files = paths_of(&self.original.top()?, linked.iter().copied())?;
-        if files.len() != linked.len() {
-            return Err(io::Error::other("the mount didn't give the names of all files with hard links"));
+    pub fn note(&self, path: &[u8], reason: Reason) {
+        self.found.lock().paths.insert(path.into(), reason);
+    }
+
+    pub fn is_excepted(&self, path: &[u8]) -> bool {
+        self.found.lock().covering(path).is_some()
+    }
+
+    /// Whatever has been kept beneath `path` stays so.
+    pub fn fail(&self, path: &[u8], reason: Reason, error: io::Error) {
+        for (path, reason) in self.known.beneath(path).filter(|(_, reason)| reason.keeps()) {
+            self.note(path, *reason);
+            self.complaints.lock().add(path, &reason.error());
         }
-        files.par_iter().try_for_each(|(_, paths)| {
-            let paths = Vec::from_iter(paths.iter().map(Vec::as_slice));
-            self.attempt(paths[0], || self.put_names(&paths, &self.original.at(paths[0])?, &is_suspect))
-        })?;
-        Ok(files.values().flatten().map(|path| split(path).0.to_vec()).collect())
+        self.note(path, self.known.covering(path).filter(Reason::keeps).unwrap_or(reason));
+        self.complaints.lock().add(path, &error);
     }
 
-    /// Afterwards `paths`, and no others, lead to one copy of `original`.
-    fn put_names(
-        &self,
-        paths: &[&[u8]],
-        original: &Entry,
-        is_suspect: impl Fn(&[u8]) -> bool,
-    ) -> io::Result<()> {
-        let number = |path: &&[u8]| Ok(self.copy.find(path)?.map(|it| it.status.ino()));
-        let numbers = paths.iter().map(number).collect::<io::Result<Vec<_>>>()?;
-        let first = numbers.iter().position(Option::is_some).unwrap_or(0);
-        let place = self.copy.place(paths[first])?;
-        let copy = match numbers[first].map(|_| place.entry()).transpose()? {
-            None => self.create(&place, original)?,
-            Some(copy)
-                if copy.status.nlink()
-                    == numbers.iter().filter(|it| **it == numbers[first]).count() as u64
-                    && (!is_suspect(paths[first]) || self.has_contents_of(&copy, original)?) =>
-            {
-                copy.take_attributes_of(original).map(|()| copy)?
+    /// If `work` fails, `path` becomes an exception. Only an interruption, or the end of a mount, stops the run.
+    pub fn attempt<T: Default>(&self, path: &[u8], work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.count_name()?;
+        work().or_else(|error| {
+            self.check_cancelled()?;
+            if matches!(error.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted) {
+                return Err(error);
             }
-            Some(_) => self.replace(&place, original, |aside| self.create(aside, original))?,
+            self.fail(path, Reason::Unfinished, error);
+            Ok(T::default())
+        })
+    }
+
+    /// Once its entries are all there, and no others.
+    pub fn finish_directory(&self, path: &[u8]) -> io::Result<()> {
+        self.count_name()?;
+        let finish = || match self.original.find(path)? {
+            Some(original) if original.status.is_dir() && !self.is_excepted(path) => {
+                self.finish(&self.copy.at(path)?, &original)
+            }
+            _ => Ok(()),
         };
-        for (nth, path) in paths.iter().enumerate() {
-            if nth != first && numbers[nth] != Some(copy.status.ino()) {
-                self.replace(&self.copy.place(path)?, original, |aside| {
-                    fs::hard_link(place.path(), aside.path())
-                })?;
-            }
+        if let Err(error) = finish() {
+            self.found.lock().directories.insert(path.into());
+            self.complaints.lock().add(path, &error);
         }
         Ok(())
     }
 
-    fn replace<T>(
-        &self,
-        place: &Place,
-        original: &Entry,
-        make: impl FnOnce(&Place) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let aside = self.staged(&format!("new-{}", original.status.ino()))?;
-        unless(ErrorKind::NotFound, aside.remove())?;
-        let made = make(&aside)?;
-        aside.move_to(place).map(|()| made)
+    pub fn finish_later(&self, dir: &[u8]) {
+        self.unfinished_directories.lock().insert(dir.into());
     }
 
+    /// Deepest first, so that none is opened while one beneath it has yet to be closed.
+    pub fn finish_directories(&self) -> io::Result<()> {
+        let mut dirs = Vec::from_iter(
+            &std::mem::take(&mut *self.unfinished_directories.lock()) | &self.known.directories,
+        );
+        let height = |path: &Vec<u8>| (path == b".", std::cmp::Reverse(depth(path)));
+        dirs.sort_by_cached_key(height);
+        let mut levels = dirs.chunk_by(|one, other| height(one) == height(other));
+        levels.try_for_each(|level| level.par_iter().try_for_each(|dir| self.finish_directory(dir)))
+    }
+
+    fn finish(&self, copy: &Entry, original: &Entry) -> io::Result<()> {
+        if copy.status.file_type() != original.status.file_type() {
+            return Err(Reason::Unfinished.error());
+        }
+        copy.take_attributes_of(original).and(if self.syncs_each_file { copy.sync() } else { Ok(()) })
+    }
+
+    /// Sets aside what no rename can replace.
+    pub fn make_way(&self, path: &[u8], place: &Place) -> io::Result<()> {
+        match self.known.beneath(path).find(|(_, reason)| reason.keeps()) {
+            Some((_, reason)) => Err(reason.error()),
+            None => self.staging.set_aside(place),
+        }
+    }
+
+    /// If `is_suspect` is false, a copy that is there has the right contents.
+    /// A directory is left unfinished, and closed unless it already admits just the users that it should.
+    pub fn put(&self, path: &[u8], original: &Entry, is_suspect: bool) -> io::Result<()> {
+        let place = self.copy.place(path)?;
+        let copy = place.find()?;
+        if copy.as_ref().is_some_and(|copy| copy.status.is_dir() != original.status.is_dir()) {
+            self.make_way(path, &place)?;
+        }
+        if original.status.is_dir() {
+            match copy.filter(|copy| copy.status.is_dir()) {
+                Some(copy) if copy.has_access_of(original)? => Ok(()),
+                Some(copy) => copy.close(),
+                None => place.make_directory().map(drop),
+            }
+        } else if original.status.nlink() > 1 {
+            *self.linked.lock().entry(Ino(original.status.ino())).or_default() |=
+                is_suspect && copy.is_some();
+            Ok(())
+        } else {
+            self.put_names(&[path], original, is_suspect)
+        }
+    }
+
+    /// Does what [`Copier::put`] has left.
+    pub fn put_linked(&self) -> io::Result<()> {
+        let linked = std::mem::take(&mut *self.linked.lock());
+        let files = paths_of(&self.original.top()?, linked.keys().copied())?;
+        if files.len() != linked.len() {
+            return Err(io::Error::other("the mount didn't give the names of all files with hard links"));
+        }
+        files.par_iter().try_for_each(|(ino, paths)| {
+            let paths =
+                Vec::from_iter(paths.iter().map(Vec::as_slice).filter(|path| !self.is_excepted(path)));
+            let Some((first, others)) = paths.split_first() else { return Ok(()) };
+            paths.iter().for_each(|path| self.finish_later(split(path).0));
+            if !self.attempt(first, || {
+                self.put_names(&paths, &self.original.at(first)?, linked[ino]).map(|()| true)
+            })? {
+                others.iter().for_each(|path| self.note(path, Reason::Unfinished));
+            }
+            Ok(())
+        })
+    }
+
+    /// Afterwards `paths`, and no others, lead to one copy of `original`.
+    fn put_names(&self, paths: &[&[u8]], original: &Entry, is_suspect: bool) -> io::Result<()> {
+        let number = |path: &&[u8]| Ok(self.copy.find(path)?.map(|it| it.status.ino()));
+        let numbers = paths.iter().map(number).collect::<io::Result<Vec<_>>>()?;
+        let first = numbers.iter().position(Option::is_some).unwrap_or(0);
+        let place = self.copy.place(paths[first])?;
+        // Contents are worth having even if an attribute fails.
+        let (finished, copy) = match numbers[first].map(|_| place.entry()).transpose()? {
+            None => self.create(&place, original).map(|copy| (self.finish(&copy, original), copy))?,
+            Some(copy)
+                if copy.status.nlink()
+                    == numbers.iter().filter(|it| **it == numbers[first]).count() as u64
+                    && (!is_suspect || self.has_contents_of(&copy, original)?) =>
+            {
+                (self.finish(&copy, original), copy)
+            }
+            Some(_) => {
+                let aside = self.staging.new_place()?;
+                let copy = self.create(&aside, original)?;
+                let finished = self.finish(&copy, original);
+                copy.sync()?;
+                aside.move_to(&place).map(|()| (finished, copy))?
+            }
+        };
+        for (nth, path) in paths.iter().enumerate() {
+            if nth != first && numbers[nth] != Some(copy.status.ino()) {
+                let aside = self.staging.new_place()?;
+                fs::hard_link(place.path(), aside.path())?;
+                aside.move_to(&self.copy.place(path)?)?;
+            }
+        }
+        finished
+    }
+
+    /// With no attributes yet.
     fn create(&self, place: &Place, original: &Entry) -> io::Result<Entry> {
         let status = &original.status;
         match FileType::from_raw_mode(status.mode()) {
@@ -186,22 +260,29 @@ impl<'a> Copier<'a> {
             return Err(io::Error::other("another program has replaced it"));
         }
         if status.is_file() && status.size() > 0 {
-            let file = File::options().write(true).open(copy.path())?;
-            self.each_piece(&File::open(original.path())?, status.size(), |offset, piece| {
-                self.progress.bytes.fetch_add(piece.len() as u64, Relaxed);
-                file.write_all_at(piece, offset).map(|()| true)
-            })?;
-            file.set_len(status.size())?;
+            // Half of a file would only take the room that others need.
+            self.fill(&copy, original).inspect_err(|_| _ = place.remove())?;
         }
-        copy.take_attributes_of(original)?;
         self.progress.files.fetch_add(1, Relaxed);
         Ok(copy)
     }
 
+    fn fill(&self, copy: &Entry, original: &Entry) -> io::Result<()> {
+        let file = File::options().write(true).open(copy.path())?;
+        self.each_piece(&File::open(original.path())?, original.status.size(), |offset, piece| {
+            self.progress.bytes.fetch_add(piece.len() as u64, Relaxed);
+            file.write_all_at(piece, offset).map(|()| true)
+        })?;
+        file.set_len(original.status.size())
+    }
+
+    pub fn is_equal(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
+        Ok(copy.lacked_attribute(original)?.is_none() && self.has_contents_of(copy, original)?)
+    }
+
     /// Equal sizes and times prove nothing, since programs can set those.
     pub fn has_contents_of(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        let outline = |it: &Entry| (it.status.file_type(), it.status.size(), it.status.rdev(), it.mtime());
-        if outline(copy) != outline(original) {
+        if copy.outline() != original.outline() {
             return Ok(false);
         } else if copy.status.is_symlink() {
             return Ok(copy.target()? == original.target()?);

@@ -2,15 +2,16 @@
 //!
 //! Its times are by the clock that the destination's file system stamps inodes with.
 
-use std::fs::File;
+use std::fs::{File, FileTimes};
 use std::io::{self, ErrorKind};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::source::{Identity, Source};
 use crate::tree::{Entry, Time, Tree};
 
@@ -26,27 +27,36 @@ pub struct Marker {
     /// Part of the names of this backup's snapshots.
     pub id: u32,
     source: Identity,
-    /// The snapshot of the last complete run. The destination is equal to it only while there is no `run`.
+    /// The snapshot of the last complete run. The destination is equal to it only while there is no `run`, and but for the `exceptions`.
     pub equals: Option<String>,
     pub run: Option<Run>,
-    /// A whole copy is being made over an earlier backup, so it will meet files that have to go.
+    /// The run is over an earlier backup, so it will meet files that have to go.
     pub may_remove: bool,
     /// Whatever last changed before this is as a run has left it.
     pub verified: Time,
     pub top_mtime: Time,
     /// For each attempt at the latest run, when it began, and up to when its work was on the disk.
     pub synced: Vec<(Time, Time)>,
+    /// Likewise for earlier runs since `verified`.
+    #[serde(default)]
+    pub unverified: Vec<(Time, Time)>,
+    /// The name of their list. Its paths are those of `equals`.
+    pub exceptions: Option<String>,
+    /// As of the last complete run.
+    pub history: Option<History>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub snapshot: String,
-    /// All that is deleted or moved has left its old place, so another file may be there.
+    /// All that is moved has left its old place, so another file may be there.
     pub has_detached: bool,
+    pub began: Option<Time>,
+    pub history: Option<History>,
 }
 
 impl Marker {
-    /// Refuses a destination that is neither empty nor a backup of `source`.
+    /// Refuses a destination that is neither empty nor a backup of `source`. An empty one is marked.
     pub fn open(copy: &Tree, source: &Source) -> io::Result<Self> {
         let top = copy.top()?;
         let earlier = match top.xattr(XATTR.as_bytes()) {
@@ -61,12 +71,17 @@ impl Marker {
             Err(error) => return Err(error.into()),
         };
         let refusal = |why| Err(io::Error::new(ErrorKind::AlreadyExists, why));
-        let new = |id| Ok(Self { id, source: source.identity.clone(), ..Self::default() });
+        let new = |id| {
+            let new = Self { id, source: source.identity.clone(), ..Self::default() };
+            new.save(copy).map(|_| new)
+        };
         match (earlier, top.names()?.is_empty()) {
             (Some(own), true) if own.source == source.identity => new(own.id),
             (Some(own), false) if own.source == source.identity => Ok(own),
             (_, true) => new(rand::random()),
-            (Some(_), false) => refusal("it holds a backup of another volume or directory"),
+            (Some(_), false) => {
+                refusal("it holds a backup of another volume or directory, or of another copy of this volume")
+            }
             (None, false) => refusal("it is neither empty nor an earlier backup; name a new directory"),
         }
     }
@@ -76,7 +91,7 @@ impl Marker {
         let top = File::open(copy.top()?.path())?;
         rustix::fs::fsetxattr(&top, XATTR, &serde_json::to_vec(self)?, XattrFlags::empty())?;
         // Setting the value that an attribute has needn't count as a change.
-        top.set_permissions(top.metadata()?.permissions())?;
+        top.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
         top.sync_all()?;
         Ok(copy.top()?.ctime())
     }
@@ -115,6 +130,26 @@ impl Marker {
             drop(working);
             outcome.and(syncer.join().expect("it doesn't panic"))
         })
+    }
+
+    /// Makes way for a new run.
+    pub fn forget_run(&mut self) {
+        self.run = None;
+        self.unverified.splice(..0, std::mem::take(&mut self.synced));
+        self.unverified.retain(|(_, ended)| *ended > self.verified);
+        self.unverified.truncate(MAX_ATTEMPTS);
+    }
+
+    /// Whether a change at this time is known to have been the backup's own.
+    pub fn accounts_for(&self, time: Time) -> bool {
+        time < self.verified
+            || self.synced.iter().chain(&self.unverified).any(|(from, to)| (*from..*to).contains(&time))
+    }
+
+    /// For a file that the run's snapshot lacks. If it was made after the run began, no backup made it.
+    pub fn may_remove(&self, file: &Entry) -> bool {
+        let began = self.run.as_ref().and_then(|run| run.began);
+        (self.may_remove || self.equals.is_some()) && began.is_none_or(|began| file.birth() < Some(began))
     }
 
     /// Whether the latest run made this file, and has it on the disk as it is now.

@@ -11,13 +11,20 @@ use shoal_format::Ino;
 use shoal_format::snapshot::DIRECTORY;
 use shoal_node::{ChangeQuery, Changed, Until};
 
-use crate::copy::Copier;
+use crate::Progress;
+use crate::history::History;
 use crate::marker::Marker;
 use crate::tree::{Entry, Tree};
+
+/// The paths of a list of changes may take this much, and [`PATH_BYTES`] for each. Those of a deep tree grow as its depth squared.
+const LIST_BYTES: usize = 32 << 20;
+const PATH_BYTES: usize = 1024;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     volume: String,
+    /// A claimed copy is another volume.
+    copy: Option<u64>,
     directory: Ino,
 }
 
@@ -25,6 +32,8 @@ pub struct Source {
     top: Entry,
     /// The volume's root.
     root: PathBuf,
+    /// The directories above ours, up to that root, that keep some user out.
+    pub barriers: Vec<Entry>,
     pub identity: Identity,
 }
 
@@ -44,8 +53,9 @@ fn prefix(marker: &Marker) -> String {
 impl Source {
     pub fn open(mount: &Path) -> io::Result<Self> {
         let (top, absolute) = (Tree::open(mount)?.top()?, mount.canonicalize()?);
+        let status = shoal_fuse::status(&top.path())?;
         let identity =
-            Identity { volume: shoal_fuse::status(&top.path())?.volume, directory: Ino(top.status.ino()) };
+            Identity { volume: status.volume, copy: status.lineage.0.copy, directory: Ino(top.status.ino()) };
         if shoal_fuse::is_in_snapshots(identity.directory) {
             return Err(io::Error::new(
                 ErrorKind::InvalidInput,
@@ -57,11 +67,20 @@ impl Source {
             |path: &&Path| path.metadata().is_ok_and(|it| (it.dev(), Ino(it.ino())) == (device, Ino::ROOT));
         let no_root = "the volume's root, which has `.snapshots`, isn't mounted above this directory";
         let root = absolute.ancestors().find(is_root).ok_or(io::Error::new(ErrorKind::NotFound, no_root))?;
-        Ok(Self { top, root: root.into(), identity })
+        let mut barriers = Vec::new();
+        for above in absolute.ancestors().skip(1).take_while(|above| above.starts_with(root)) {
+            let dir = Tree::open(above)?.top()?;
+            barriers.extend(dir.bars_anyone()?.then_some(dir));
+        }
+        Ok(Self { top, root: root.into(), barriers, identity })
     }
 
     pub fn shares_volume_with(&self, dir: &Path) -> bool {
         shoal_fuse::status(dir).is_ok_and(|status| status.volume == self.identity.volume)
+    }
+
+    pub fn history(&self) -> io::Result<History> {
+        Ok(History::now(&shoal_fuse::status(&self.top.path())?))
     }
 
     pub fn snapshots(&self) -> io::Result<Vec<String>> {
@@ -96,18 +115,25 @@ impl Source {
         Tree::open(&whole.at(&path)?.path())
     }
 
-    pub fn changes(&self, since: &str, until: &str, copier: &Copier) -> io::Result<Vec<Changed>> {
+    /// `None` if they would take too much memory.
+    pub fn changes(&self, since: &str, until: &str, progress: &Progress) -> io::Result<Option<Vec<Changed>>> {
         let query = ChangeQuery {
             since: since.into(),
             until: Until::Snapshot(until.into()),
             filter: None,
             directory_times: true,
         };
-        let mut changes = Vec::new();
+        let (mut changes, mut bytes) = (Vec::new(), 0);
         for batch in shoal_fuse::changes(&self.top.path(), query)? {
-            copier.check_cancelled()?;
-            changes.extend(batch?);
+            progress.check_cancelled()?;
+            for change in batch? {
+                bytes += change.path.len() + change.old_path.as_ref().map_or(0, Vec::len);
+                changes.push(change);
+            }
+            if bytes > LIST_BYTES + PATH_BYTES * changes.len() {
+                return Ok(None);
+            }
         }
-        Ok(changes)
+        Ok(Some(changes))
     }
 }

@@ -3,30 +3,27 @@
 //! We are root, in directories that users own. So no path leads through a symbolic link or into another mount, and a
 //! file is changed only by its descriptor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use rustix::buffer::spare_capacity;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, Timespec, Timestamps, XattrFlags};
-use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
-
-use crate::marker;
+use rayon::prelude::*;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 
 /// The kernel takes no longer path at once.
 const PATH_MAX: usize = 4095;
-/// The destination has its own.
-const UNCOPIED_XATTRS: [&[u8]; 2] = [marker::XATTR.as_bytes(), b"security.selinux"];
+const DIRECTORIES_AT_ONCE: usize = 256;
+const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 
 /// Seconds and nanoseconds.
 pub type Time = (i64, i64);
-type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
 
 pub struct Tree(File);
 
@@ -56,6 +53,38 @@ pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
 
 pub fn join(dir: &[u8], name: &[u8]) -> Vec<u8> {
     if dir == b"." { name.to_vec() } else { [dir, b"/", name].concat() }
+}
+
+pub fn depth(path: &[u8]) -> usize {
+    path.iter().filter(|byte| **byte == b'/').count()
+}
+
+/// From `path` itself up to the top.
+pub fn ancestors(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::successors(Some(path), |path| (*path != b".").then(|| split(path).0))
+}
+
+/// `visit` is given each directory, and gives its subdirectories. It takes no stack for a deep tree.
+pub fn walk<T: Send + Sync>(
+    mut left: Vec<T>,
+    visit: impl Fn(&T) -> io::Result<Vec<Option<T>>> + Sync,
+) -> io::Result<()> {
+    while !left.is_empty() {
+        let some = left.split_off(left.len().saturating_sub(DIRECTORIES_AT_ONCE));
+        let below = |dir: &T| Ok(Vec::from_iter(visit(dir)?.into_iter().flatten()));
+        left.extend(
+            some.par_iter().with_max_len(1).map(below).collect::<io::Result<Vec<_>>>()?.into_iter().flatten(),
+        );
+    }
+    Ok(())
+}
+
+/// `None` if there is no such name, or no directory on the way to it.
+fn found(opened: io::Result<Entry>) -> io::Result<Option<Entry>> {
+    opened.map(Some).or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+        _ => Err(error),
+    })
 }
 
 fn open_beneath(dir: &File, mut path: &[u8]) -> io::Result<Entry> {
@@ -92,7 +121,7 @@ impl Tree {
     }
 
     pub fn find(&self, path: &[u8]) -> io::Result<Option<Entry>> {
-        unless(ErrorKind::NotFound, self.at(path))
+        found(self.at(path))
     }
 
     pub fn place(&self, path: &[u8]) -> io::Result<Place> {
@@ -105,13 +134,22 @@ impl Tree {
         Ok(rustix::fs::syncfs(&self.0)?)
     }
 
-    /// With all beneath it.
-    pub fn remove_all(&self, path: &[u8]) -> io::Result<()> {
-        let mut left = vec![path.to_vec()];
-        while let Some(path) = left.pop() {
-            if unless(ErrorKind::DirectoryNotEmpty, self.place(&path)?.remove())?.is_none() {
-                left.push(path.clone());
-                left.extend(self.at(&path)?.names()?.iter().map(|name| join(&path, name)));
+    /// Most FUSE daemons never hear of [`Tree::sync`], and must be asked to save each file.
+    pub fn ignores_sync(&self) -> io::Result<bool> {
+        Ok(rustix::fs::fstatfs(&self.0)?.f_type == FUSE_SUPER_MAGIC)
+    }
+
+    /// Shows `visit` all that is beneath `path`, and then `path`. Each directory comes after its entries.
+    pub fn bottom_up(&self, path: &[u8], visit: impl Fn(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        let mut left = vec![(path.to_vec(), false)];
+        while let Some((path, is_listed)) = left.pop() {
+            match self.find(&path)? {
+                Some(dir) if dir.status.is_dir() && !is_listed => {
+                    left.push((path.clone(), true));
+                    left.extend(dir.names()?.iter().map(|name| (join(&path, name), false)));
+                }
+                Some(_) => visit(&path)?,
+                None => {}
             }
         }
         Ok(())
@@ -126,6 +164,16 @@ impl Place {
 
     pub fn entry(&self) -> io::Result<Entry> {
         self.dir.child(&self.name)
+    }
+
+    pub fn find(&self) -> io::Result<Option<Entry>> {
+        found(self.entry())
+    }
+
+    /// Unless something is there already. Gives whichever it is.
+    pub fn make_directory(&self) -> io::Result<Entry> {
+        unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(self.path()))?;
+        self.entry()
     }
 
     /// A file, or an empty directory.
@@ -171,58 +219,23 @@ impl Entry {
         Some((time.as_secs().try_into().ok()?, time.subsec_nanos().into()))
     }
 
-    pub fn xattr(&self, name: &[u8]) -> rustix::io::Result<Vec<u8>> {
-        read_xattrs(MAX_XATTR_VALUE, |value| rustix::fs::getxattr(self.path(), name, spare_capacity(value)))
+    /// What a copy has in common with its original, and `stat` shows. Directories' sizes differ between file systems.
+    pub fn outline(&self) -> (fs::FileType, u64, u64, Time) {
+        let size = if self.status.is_dir() { 0 } else { self.status.size() };
+        (self.status.file_type(), size, self.status.rdev(), self.mtime())
     }
 
-    fn xattrs(&self) -> io::Result<Xattrs> {
-        let names =
-            read_xattrs(MAX_XATTR_NAMES, |names| rustix::fs::listxattr(self.path(), spare_capacity(names)))?;
-        let names =
-            names.split(|byte| *byte == 0).filter(|name| !name.is_empty() && !UNCOPIED_XATTRS.contains(name));
-        names.map(|name| Ok((name.to_vec(), self.xattr(name)?))).collect()
+    /// The same file, with its present status.
+    pub fn refreshed(&self) -> io::Result<Entry> {
+        Ok(Entry { status: self.file.metadata()?, file: self.file.try_clone()? })
     }
 
-    /// Reading a file may change its `atime`, so that doesn't count.
-    pub fn has_attributes_of(&self, original: &Entry) -> io::Result<bool> {
-        let plain = |it: &Entry| (it.status.mode(), it.status.uid(), it.status.gid(), it.mtime());
-        Ok(plain(self) == plain(original) && self.xattrs()? == original.xattrs()?)
-    }
-
-    /// In this order, since a new owner clears capabilities and set-ID bits, and the `mtime` shows that a file is finished.
-    pub fn take_attributes_of(&self, original: &Entry) -> io::Result<()> {
-        let (path, status, wanted) = (&self.path(), &original.status, original.xattrs()?);
-        std::os::unix::fs::chown(path, Some(status.uid()), Some(status.gid()))?;
-        for name in self.xattrs()?.keys().filter(|name| !wanted.contains_key(*name)) {
-            rustix::fs::removexattr(path, &name[..])?;
+    /// Links and special files can't be opened, and are saved with their directories.
+    pub fn sync(&self) -> io::Result<()> {
+        if self.status.is_file() || self.status.is_dir() {
+            File::open(self.path())?.sync_all()
+        } else {
+            Ok(())
         }
-        for (name, value) in &wanted {
-            rustix::fs::setxattr(path, &name[..], value, XattrFlags::empty()).map_err(|errno| {
-                io::Error::new(
-                    errno.kind(),
-                    format!("its attribute {} can't be set: {errno}", name.escape_ascii()),
-                )
-            })?;
-        }
-        if !status.is_symlink() {
-            fs::set_permissions(path, status.permissions())?;
-        }
-        let times = Timestamps {
-            last_access: Timespec { tv_sec: status.atime(), tv_nsec: status.atime_nsec() },
-            last_modification: Timespec { tv_sec: status.mtime(), tv_nsec: status.mtime_nsec() },
-        };
-        Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?)
     }
-}
-
-/// The kernel clears as much memory as it is offered, so little is offered first.
-fn read_xattrs(
-    most: usize,
-    read: impl Fn(&mut Vec<u8>) -> rustix::io::Result<usize>,
-) -> rustix::io::Result<Vec<u8>> {
-    let within = |room| {
-        let mut bytes = Vec::with_capacity(room);
-        read(&mut bytes).map(|_| bytes)
-    };
-    within(1024).or_else(|errno| if errno == rustix::io::Errno::RANGE { within(most) } else { Err(errno) })
 }

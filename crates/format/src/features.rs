@@ -38,7 +38,7 @@ pub const KEYS: &str = "keys";
 pub const FORFEITS: &str = "forfeits";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
-/// The volume has had a [repair](crate::repair).
+/// The volume has had a [repair](crate::repair). Each turns it on again, and its state counts those.
 pub const REPAIR: &str = "repair";
 /// Commits carry sums for the [totals](crate::totals), and inodes may have [labels](crate::quota::Label).
 pub const TOTALS: &str = "totals";
@@ -159,6 +159,13 @@ impl Features {
 
     pub fn turn_on(&mut self, name: &str) {
         self.0.entry(name.into()).or_default();
+        if name == REPAIR {
+            self.set_state(REPAIR, &(self.repairs() + 1));
+        }
+    }
+
+    pub fn repairs(&self) -> u64 {
+        self.state(REPAIR).unwrap_or_default()
     }
 
     /// A feature's part of the state. It is the default until it has been set.

@@ -73,6 +73,18 @@ pub struct Status {
     pub waits: Vec<Wait>,
     /// How often each notable thing has happened in this process.
     pub marks: BTreeMap<String, u64>,
+    pub lineage: crate::release::Since<17, Lineage>,
+}
+
+/// What has befallen the volume as a whole. A backup goes by it.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The id of the claimed copy that this is.
+    pub copy: Option<u64>,
+    /// It changes with each claim. `None` for a first disk that keeps no roster, or hasn't said yet.
+    pub claims: Option<u64>,
+    /// How many have begun.
+    pub repairs: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use shoal_disk::{Traffic, Volume};
 use shoal_env::{Env, Instant};
 use shoal_format::spread::Round;
-use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
+use shoal_format::status::{Lineage, MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
 use siphasher::sip::SipHasher;
 
@@ -41,6 +41,8 @@ pub struct Reporter {
     pub scrubber: Arc<Scrubber>,
     pub remover: Arc<crate::removal::Remover>,
     pub peers: Arc<Peers>,
+    /// See [`Lineage::claims`]. No leader outlasts a claim.
+    pub claims: std::sync::OnceLock<Option<u64>>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -51,7 +53,17 @@ pub async fn traffic(reporter: &Reporter) -> Vec<Option<Traffic>> {
         .map(|disk| reporter.env.timeout(reporter.settings.heartbeat, disk.traffic()));
     reporter.probes.start();
     let probed = reporter.env.timeout(reporter.settings.heartbeat, reporter.probes.until_answered());
-    let (answers, _) = futures::join!(join_all(asked), probed);
+    let claims = async {
+        let roll_call = || {
+            reporter.env.timeout(reporter.settings.heartbeat, reporter.prompt_volume.arbiter().attend(None))
+        };
+        if reporter.claims.get().is_none()
+            && let Ok(Ok(call)) = roll_call().await
+        {
+            reporter.claims.get_or_init(|| call.map(|call| call.roster.timeline));
+        }
+    };
+    let (answers, ..) = futures::join!(join_all(asked), probed, claims);
     answers.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
 }
 
@@ -106,6 +118,11 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
+        lineage: shoal_format::release::Since(Lineage {
+            copy: reporter.prompt_volume.arbiter().copy().map(|copy| copy.id),
+            claims: reporter.claims.get().copied().flatten(),
+            repairs: published.state.features.repairs(),
+        }),
         volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,

@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import shutil
+import stat
 import subprocess
 
 from cluster import M, MiB, eventually, kill_leader, same, shoal, write
@@ -129,3 +130,66 @@ def a_destination_with_anything_else_is_refused_and_a_failure_is_never_success()
     sh(f"cd {A}; for _ in $(seq 20); do mkdir {'d' * 250}; cd {'d' * 250}; done; echo deep > bottom")
     shoal("backup", B, "copy")
     same(sh("find copy -name bottom -printf '%d %s'"), "21 5")
+
+
+def back_up_beside_exceptions(make):
+    """Nobody removes the strays, so each run has exceptions, which the moves carry about."""
+    sh(f"truncate -s 400M image; {make} image; mkdir disk; mount $(losetup --find --show image) disk")
+    rng, dest, strays = chance(), "disk/copy", set()
+
+    def change(steps):
+        churn(M, rng, steps)
+        # XFS takes no target of over 1 KiB.
+        sh(f"find {A} -lname 'nowhere/nowhere/*' -delete")
+
+    try:
+        change(60)
+        backup(dest=dest)
+        for number in range(8):
+            directories = [path for path, (_, it) in picture(dest).items() if stat.S_ISDIR(it["mode"]) and not path.startswith(b".shoal")]
+            strays.add(b"stray-%d" % number)
+            write(b"disk/copy/%s/stray-%d" % (rng.choice(directories), number), b"the only copy")
+            change(30)
+            call = rng.choice(["rename", "unlink", "mkdir", "mknodat", "pwrite64", "chown"])
+            subprocess.run(traced(call, f"error=EIO:when={rng.randint(3, 6)}+5", dest), check=False)
+            call = rng.choice(list(CALLS))
+            subprocess.run(traced(call, f"signal=KILL:when={rng.randint(1, CALLS[call])}", dest), check=False)
+            change(20)
+            ran = subprocess.run(["shoal", "backup", B, dest], capture_output=True, check=False)
+            found = {path: it for path, (_, it) in picture(dest).items()}
+            same(strays - {os.path.basename(path) for path in found}, set())
+            names = [path.split(b"/")[0 if path.startswith(b".shoal") else -1] for path in found if b"stray" in path]
+            same((ran.returncode, [name for name in names if name not in ran.stderr]), (1, []))
+
+            # Only a directory that holds a stray may stand in an original's way.
+            expected = {path: it for path, (_, it) in picture(f"{A}/.snapshots/{next(iter(listed()))}").items()}
+            for path in differences(found, expected).keys() & expected.keys():
+                assert not stat.S_ISDIR(expected[path]["mode"]), (path, found.get(path), expected[path], ran.stderr)
+                assert any(other.startswith(path + b"/") and b"stray" in other for other in found), (path, ran.stderr)
+        sh(f"find {dest} -name 'stray-*' -delete; rm -rf {dest}/.shoal-kept-*")
+        backup(dest=dest)
+    finally:
+        sh("umount disk")
+
+
+def strays_and_failures_hold_up_no_other_file_on_ext4():
+    back_up_beside_exceptions("mkfs.ext4 -q -b 4096")
+
+
+def strays_and_failures_hold_up_no_other_file_on_xfs():
+    back_up_beside_exceptions("mkfs.xfs -q")
+
+
+def strays_and_failures_hold_up_no_other_file_on_btrfs():
+    back_up_beside_exceptions("mkfs.btrfs -q")
+
+
+def deletions_make_room_on_a_full_destination():
+    sh("truncate -s 32M image; mkfs.ext4 -q image; mkdir disk; mount $(losetup --find --show image) disk")
+    try:
+        for name in "first", "second":
+            sh(f"rm -f {A}/*")
+            write(f"{A}/{name}", os.urandom(18 * MiB))
+            backup(dest="disk/copy")
+    finally:
+        sh("umount disk")

@@ -31,7 +31,7 @@ def describe(path):
             contents = hashlib.md5(file.read()).hexdigest()
     elif stat.S_ISLNK(it.st_mode):
         contents = os.readlink(path)
-    names = set(os.listxattr(path, follow_symlinks=False)) - {"trusted.shoal.backup"}
+    names = set(os.listxattr(path, follow_symlinks=False)) - {"trusted.shoal.backup", "trusted.SGI_ACL_FILE", "trusted.SGI_ACL_DEFAULT"}
     xattrs = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
     return {"mode": it.st_mode, "owner": (it.st_uid, it.st_gid), "rdev": it.st_rdev, "contents": contents, "xattrs": xattrs, "mtime": it.st_mtime_ns}
 

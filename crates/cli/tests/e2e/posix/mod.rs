@@ -130,6 +130,10 @@ scenarios! {
         a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
         only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
         a_destination_with_anything_else_is_refused_and_a_failure_is_never_success: "--nodes 2 --servers 1",
+        strays_and_failures_hold_up_no_other_file_on_ext4: "--nodes 2 --servers 1",
+        strays_and_failures_hold_up_no_other_file_on_xfs: "--nodes 2 --servers 1",
+        strays_and_failures_hold_up_no_other_file_on_btrfs: "--nodes 2 --servers 1",
+        deletions_make_room_on_a_full_destination: "--nodes 2 --servers 1",
     }
     quotas {
         a_tree_is_limited_on_every_node_by_every_way_in: "--nodes 2",

@@ -1,0 +1,132 @@
+//! Gives a copy its original's owner, mode, times and extended attributes, and reads them back.
+//!
+//! Owner, mode and ACL can't be set in one step. So a file is closed to all before any of them changes.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+use rustix::buffer::spare_capacity;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, XattrFlags};
+use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
+
+use crate::marker;
+use crate::tree::Entry;
+
+const ACL: &[u8] = b"system.posix_acl_access";
+/// The destination has its own. XFS shows each ACL a second time, in its own form.
+const UNCOPIED_XATTRS: [&[u8]; 4] =
+    [marker::XATTR.as_bytes(), b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
+
+type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
+
+impl Entry {
+    pub fn xattr(&self, name: &[u8]) -> rustix::io::Result<Vec<u8>> {
+        read_xattrs(MAX_XATTR_VALUE, |value| rustix::fs::getxattr(self.path(), name, spare_capacity(value)))
+    }
+
+    fn xattrs(&self) -> io::Result<Xattrs> {
+        let names =
+            read_xattrs(MAX_XATTR_NAMES, |names| rustix::fs::listxattr(self.path(), spare_capacity(names)))?;
+        let names =
+            names.split(|byte| *byte == 0).filter(|name| !name.is_empty() && !UNCOPIED_XATTRS.contains(name));
+        names.map(|name| Ok((name.to_vec(), self.xattr(name)?))).collect()
+    }
+
+    /// All that decides who may use it.
+    fn access<'a>(&self, xattrs: &'a Xattrs) -> (u32, u32, u32, Option<&'a Vec<u8>>) {
+        (self.status.mode(), self.status.uid(), self.status.gid(), xattrs.get(ACL))
+    }
+
+    pub fn has_access_of(&self, original: &Entry) -> io::Result<bool> {
+        Ok(self.access(&self.xattrs()?) == original.access(&original.xattrs()?))
+    }
+
+    /// Whether this directory may keep some user from what is beneath it.
+    pub fn bars_anyone(&self) -> io::Result<bool> {
+        const ENTRY_BYTES: usize = 8;
+        // An ACL is a version of four bytes, and then entries: a tag and permissions of two bytes each, and an id.
+        let acl = self.xattrs()?.remove(ACL).unwrap_or_default();
+        let mut entries = acl.get(4..).unwrap_or_default().chunks_exact(ENTRY_BYTES);
+        Ok(self.status.mode() & 0o011 != 0o011 || entries.any(|entry| entry[2] & 1 == 0))
+    }
+
+    pub fn admits_only_root(&self) -> bool {
+        self.status.uid() == 0 && self.status.mode() & 0o011 == 0
+    }
+
+    /// The first that differs. Reading a file may change its `atime`, so that doesn't count.
+    pub fn lacked_attribute(&self, original: &Entry) -> io::Result<Option<&'static str>> {
+        self.lacked_of(original, &original.xattrs()?)
+    }
+
+    fn lacked_of(&self, original: &Entry, wanted: &Xattrs) -> io::Result<Option<&'static str>> {
+        let present = self.xattrs()?;
+        let differences = [
+            (self.access(&present) != original.access(wanted), "owner, mode or ACL"),
+            (self.mtime() != original.mtime(), "modification time"),
+            (present != *wanted, "extended attributes"),
+        ];
+        Ok(differences.into_iter().find_map(|(differs, what)| differs.then_some(what)))
+    }
+
+    /// To all but root.
+    pub fn close(&self) -> io::Result<()> {
+        if self.status.is_symlink() {
+            return Ok(());
+        }
+        // Its owner could open it again, and root's group must not gain its group's rights.
+        chown(self.path(), Some(0), None)?;
+        fs::set_permissions(self.path(), Permissions::from_mode(0o000))
+    }
+
+    /// In this order, since a new owner clears capabilities and set-ID bits, and the `mtime` shows that a file is finished.
+    /// If its ACL can't be set it stays closed. Any other attribute that can't doesn't hold up the rest.
+    pub fn take_attributes_of(&self, original: &Entry) -> io::Result<()> {
+        let (path, status, wanted) = (&self.path(), &original.status, original.xattrs()?);
+        let before = self.refreshed()?;
+        if before.status.mode() & 0o7777 != 0 && before.access(&self.xattrs()?) != original.access(&wanted) {
+            self.close()?;
+        }
+        chown(path, Some(status.uid()), Some(status.gid()))?;
+        // All that differ go first, since old and new values may not fit side by side.
+        for (name, _) in self.xattrs()?.iter().filter(|(name, value)| wanted.get(*name) != Some(value)) {
+            rustix::fs::removexattr(path, &name[..])?;
+        }
+        let mut outcome = Ok(());
+        for (name, value) in &wanted {
+            let set = rustix::fs::setxattr(path, &name[..], value, XattrFlags::empty()).map_err(|errno| {
+                io::Error::new(
+                    errno.kind(),
+                    format!("its attribute {} can't be set: {errno}", name.escape_ascii()),
+                )
+            });
+            if name == ACL { set? } else { outcome = outcome.and(set) }
+        }
+        if !status.is_symlink() {
+            fs::set_permissions(path, status.permissions())?;
+        }
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: status.atime(), tv_nsec: status.atime_nsec() },
+            last_modification: Timespec { tv_sec: status.mtime(), tv_nsec: status.mtime_nsec() },
+        };
+        rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?;
+        outcome?;
+        let lacked = self.refreshed()?.lacked_of(original, &wanted)?;
+        lacked
+            .map_or(Ok(()), |what| Err(io::Error::other(format!("the destination doesn't keep its {what}"))))
+    }
+}
+
+/// The kernel clears as much memory as it is offered, so little is offered first.
+fn read_xattrs(
+    most: usize,
+    read: impl Fn(&mut Vec<u8>) -> rustix::io::Result<usize>,
+) -> rustix::io::Result<Vec<u8>> {
+    let within = |room| {
+        let mut bytes = Vec::with_capacity(room);
+        read(&mut bytes).map(|_| bytes)
+    };
+    within(1024).or_else(|errno| if errno == rustix::io::Errno::RANGE { within(most) } else { Err(errno) })
+}

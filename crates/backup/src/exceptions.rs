@@ -1,0 +1,105 @@
+//! The paths at which a destination is known to differ from a snapshot, and why.
+//!
+//! A run that can't copy a file, or mustn't remove one, still moves the rest of the destination on to its snapshot. It leaves
+//! this list behind, and the next run compares just these paths in full.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+
+use serde::{Deserialize, Serialize};
+
+use crate::staging::Staging;
+use crate::tree::{Time, ancestors, join, split, unless};
+
+/// It holds for all that is beneath the path too.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Reason {
+    /// Whatever is there is the backup's own, and may be replaced.
+    Unfinished,
+    /// Something else has removed it. It is copied again.
+    Removed,
+    /// Something else has added or changed it. It is kept.
+    Foreign,
+    /// The volume may have lost it after this time, by no user's wish. It is kept.
+    Lost(Time),
+}
+
+impl Reason {
+    pub fn keeps(&self) -> bool {
+        matches!(self, Self::Foreign | Self::Lost(_))
+    }
+
+    pub fn error(self) -> io::Error {
+        let why = match self {
+            Self::Unfinished => "it isn't as the last run left it",
+            Self::Removed => "something other than this backup has removed it, so it is copied again",
+            Self::Foreign => {
+                "something other than this backup has added or changed it; undo that, or let --repair do so"
+            }
+            Self::Lost(_) => {
+                "it is kept, since damage, a repair or a restore may have taken it from the volume; \
+                 copy it back, or let --repair remove it"
+            }
+        };
+        io::Error::new(ErrorKind::AlreadyExists, why)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Exceptions {
+    pub paths: BTreeMap<Vec<u8>, Reason>,
+    /// Directories that lack only their own attributes.
+    pub directories: BTreeSet<Vec<u8>>,
+}
+
+impl Exceptions {
+    pub fn is_empty(&self) -> bool {
+        self.paths.is_empty() && self.directories.is_empty()
+    }
+
+    /// That of `path`, or of the nearest directory above it that has one.
+    pub fn covering(&self, path: &[u8]) -> Option<Reason> {
+        ancestors(path).take_while(|_| !self.paths.is_empty()).find_map(|path| self.paths.get(path).copied())
+    }
+
+    pub fn beneath(&self, dir: &[u8]) -> impl Iterator<Item = (&Vec<u8>, &Reason)> {
+        let start = join(dir, b"");
+        self.paths.range(start.clone()..).take_while(move |(path, _)| path.starts_with(&start))
+    }
+
+    /// The paths that are beneath no other.
+    pub fn topmost(&self) -> Vec<Vec<u8>> {
+        let is_topmost = |path: &&Vec<u8>| *path == b"." || self.covering(split(path).0).is_none();
+        self.paths.keys().filter(is_topmost).cloned().collect()
+    }
+
+    /// Keeps whatever the volume no longer has as it was at `time`.
+    pub fn suspect_losses(&mut self, time: Time) {
+        self.paths.retain(|_, reason| *reason != Reason::Unfinished);
+        self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
+    }
+
+    /// If the list has been removed, anything may be foreign.
+    pub fn load(staging: &Staging, name: Option<&str>) -> io::Result<Self> {
+        let Some(name) = name else { return Ok(Self::default()) };
+        match unless(ErrorKind::NotFound, std::fs::read(staging.place(name)?.path()))? {
+            Some(bytes) => {
+                shoal_format::codec::decode(&bytes, "list of exceptions").map_err(io::Error::other)
+            }
+            None => Ok(Self { paths: [(b".".into(), Reason::Foreign)].into(), ..Self::default() }),
+        }
+    }
+
+    /// Durably, under a new name. An empty list needs none.
+    pub fn save(&self, staging: &Staging) -> io::Result<Option<String>> {
+        if self.is_empty() {
+            return Ok(None);
+        }
+        let name = Staging::new_list_name();
+        let mut file = File::create_new(staging.place(&name)?.path())?;
+        file.write_all(&shoal_format::codec::encode(self))?;
+        file.sync_all()?;
+        staging.sync().map(|()| Some(name))
+    }
+}

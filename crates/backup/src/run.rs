@@ -1,0 +1,173 @@
+//! The steps of one run, and what the marker says between them.
+
+use std::io::{self, ErrorKind};
+
+use crate::complaints::Complaints;
+use crate::copy::Copier;
+use crate::exceptions::{Exceptions, Reason};
+use crate::marker::{Marker, Run};
+use crate::source::Source;
+use crate::staging::Staging;
+use crate::tree::{Time, Tree};
+use crate::update::Update;
+use crate::{Options, Progress};
+
+pub struct Backup<'a> {
+    pub source: &'a Source,
+    pub copy: &'a Tree,
+    pub staging: &'a Staging<'a>,
+    pub marker: Marker,
+    pub progress: &'a Progress,
+}
+
+impl Backup<'_> {
+    /// Fails at its end if it leaves exceptions.
+    pub fn run(mut self, &Options { quick, repair, .. }: &Options) -> io::Result<String> {
+        let snapshots = self.source.snapshots()?;
+        let Marker { equals, run, .. } = &self.marker;
+        let needed = || equals.iter().chain(run.iter().map(|run| &run.snapshot));
+        let are_kept = needed().all(|name| snapshots.contains(name));
+        let can_go_on = !repair && are_kept && needed().all(|name| self.source.tree(name).is_ok());
+        let is_first = needed().next().is_none() && !self.marker.may_remove;
+        if can_go_on && run.is_some() {
+            // What it can't do is tried again below, and reported then.
+            self.finish(false)?;
+        }
+
+        let began = self.marker.next_tick(self.copy)?;
+        let is_surveyed = !quick || !can_go_on || is_first;
+        let mut exceptions = if repair { Exceptions::default() } else { self.exceptions()? };
+        if is_surveyed && !repair {
+            exceptions = self.survey(exceptions, can_go_on)?;
+        }
+
+        // The marker changes only once there is a snapshot, so a run that fails before that leaves no trace.
+        self.source.delete_snapshots(&self.marker)?;
+        let history = self.source.history()?;
+        let snapshot = self.source.create_snapshot(&self.marker)?;
+        let (now, earlier) = (self.source.history()?, self.marker.history.as_ref());
+        let latest = self.marker.run.as_ref().and_then(|run| run.history.as_ref()).or(earlier);
+        let may_be_restored = !are_kept && latest.is_some_and(|latest| now.may_be_restored_since(latest));
+        let may_have_lost =
+            !repair && !is_first && (may_be_restored || now.is_repaired_since(earlier.or(latest)));
+        if may_have_lost {
+            exceptions.suspect_losses(self.last_time());
+        }
+        if may_have_lost || !can_go_on {
+            self.marker.equals = None;
+        }
+        self.marker.forget_run();
+        self.marker.run = Some(Run {
+            snapshot: snapshot.clone(),
+            has_detached: false,
+            began: Some(began),
+            history: Some(history),
+        });
+        self.marker.may_remove = !is_first;
+        self.staging.tidy(self.marker.exceptions.as_deref())?;
+        self.marker.exceptions = exceptions.save(self.staging)?;
+        self.marker.save(self.copy)?;
+        self.finish(is_surveyed)?.into_result().map(|()| snapshot)
+    }
+
+    fn exceptions(&self) -> io::Result<Exceptions> {
+        Exceptions::load(self.staging, self.marker.exceptions.as_deref())
+    }
+
+    /// That of the last complete run.
+    fn last_time(&self) -> Time {
+        self.marker.history.map_or(self.marker.verified, |history| history.time)
+    }
+
+    /// Adds what others have changed to the `known` exceptions.
+    fn survey(&self, known: Exceptions, has_snapshot: bool) -> io::Result<Exceptions> {
+        let snapshot = self.marker.equals.as_ref().filter(|_| has_snapshot);
+        let original =
+            snapshot.map_or_else(|| Tree::open(&self.copy.top()?.path()), |name| self.source.tree(name))?;
+        let copier = Copier::new(self, original, known)?;
+        copier.survey(snapshot.is_some())?;
+        let (mut all, found) = (copier.known, copier.found.into_inner());
+        all.paths.extend(found.paths);
+        all.directories.extend(found.directories);
+        Ok(all)
+    }
+
+    /// `None` if everything must be compared instead.
+    fn changes(&mut self, until: &str) -> io::Result<Option<Vec<shoal_node::Changed>>> {
+        let Some(since) = &self.marker.equals else { return Ok(None) };
+        match self.source.changes(since, until, self.progress) {
+            Ok(Some(changes)) => return Ok(Some(changes)),
+            Ok(None) => {}
+            Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
+                return Err(error);
+            }
+            Err(_) => {
+                // Unless the mount itself has failed, that is damage.
+                self.source.history()?;
+                let mut exceptions = self.exceptions()?;
+                exceptions.suspect_losses(self.last_time());
+                self.marker.exceptions = exceptions.save(self.staging)?;
+            }
+        }
+        (self.marker.equals, self.marker.may_remove) = (None, true);
+        self.marker.save(self.copy).map(|_| None)
+    }
+
+    /// Completes the marker's run. `is_surveyed` says that the exceptions had all that others had changed as it began.
+    fn finish(&mut self, is_surveyed: bool) -> io::Result<Complaints> {
+        let Self { source, copy, staging, .. } = *self;
+        let run = self.marker.run.clone().expect("one has begun");
+        let changes = self.changes(&run.snapshot)?;
+        let before = self.exceptions()?;
+        let update = changes.as_deref().map(|changes| Update::new(changes, &before));
+        let known = update.as_ref().map_or_else(|| before.clone(), |update| update.carry_over(&before));
+        let mut copier = Copier::new(self, source.tree(&run.snapshot)?, known)?;
+        if let Some(update) = update.as_ref().filter(|_| !run.has_detached) {
+            copier.detach(update, &before)?;
+            self.marker.run = Some(Run { has_detached: true, ..run.clone() });
+        }
+        let mut again = Copier::new(self, source.tree(&run.snapshot)?, Exceptions::default())?;
+        self.marker.syncing(copy, || {
+            let has_removed = pass(&copier, update.as_ref())?;
+            if has_removed && copier.complaints.lock().lack_room() {
+                again.known = std::mem::take(&mut copier.found.lock());
+                copier = again;
+                pass(&copier, Some(&Update::new(&[], &before)))?;
+            }
+            Ok(())
+        })?;
+
+        let mut complaints = copier.complaints.into_inner();
+        for (path, reason) in before.paths.iter().filter(|(_, reason)| **reason == Reason::Removed) {
+            complaints.add(path, &reason.error());
+        }
+        let marker = &mut self.marker;
+        if is_surveyed || changes.is_none() {
+            marker.verified = marker.next_tick(copy)?;
+        }
+        marker.exceptions = copier.found.into_inner().save(staging)?;
+        (marker.equals, marker.history, marker.may_remove) = (Some(run.snapshot), run.history, false);
+        marker.run = None;
+        marker.top_mtime = copier.original.top()?.mtime();
+        marker.save(copy)?;
+        staging.tidy(marker.exceptions.as_deref())?;
+        source.delete_snapshots(marker).map(|()| complaints)
+    }
+}
+
+/// Applies the `update` and compares the known exceptions, or else compares everything. True if anything was to be removed.
+fn pass(copier: &Copier, update: Option<&Update>) -> io::Result<bool> {
+    if copier.original.find(&copier.staging.path)?.is_some() {
+        let why = io::Error::other("a backup needs this name for itself; rename the original");
+        copier.fail(&copier.staging.path, Reason::Unfinished, why);
+    }
+    update.map(|update| copier.attach(update)).transpose()?;
+    let mut roots = if update.is_some() { copier.known.topmost() } else { vec![b".".into()] };
+    roots.retain(|path| *path != copier.staging.path);
+    copier.copy_all(roots)?;
+    copier.put_linked()?;
+    let has_removed =
+        copier.remove_spent(update.map(|update| update.deleted(&copier.known)).unwrap_or_default())?;
+    copier.finish_later(b".");
+    copier.finish_directories().map(|()| has_removed)
+}

@@ -1,0 +1,77 @@
+//! Looks through a destination for what others have changed there. No program can set a `ctime`, so few files need comparing.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+
+use rayon::prelude::*;
+
+use crate::copy::Copier;
+use crate::exceptions::Reason;
+use crate::tree::{Entry, join, walk};
+
+impl Copier<'_> {
+    /// Notes each difference. Without `has_snapshot` there is nothing to compare with, and only times can tell.
+    pub fn survey(&self, has_snapshot: bool) -> io::Result<()> {
+        let look = |path: Vec<u8>, copy: io::Result<Entry>, is_in_changed_directory: bool| {
+            self.count_name()?;
+            let looked = copy.and_then(|copy| {
+                let is_changed = copy.ctime() >= self.marker.verified;
+                if !has_snapshot || self.known.covering(&path).is_some() {
+                    self.judge_by_time(&path, &copy);
+                    return Ok((copy, false));
+                }
+                // A directory's rename leaves the times of all that is in it.
+                let is_suspect = is_changed
+                    || is_in_changed_directory
+                        && self
+                            .original
+                            .find(&path)?
+                            .is_none_or(|original| original.outline() != copy.outline());
+                if is_suspect {
+                    self.compare(&path, &copy)?;
+                }
+                Ok((copy, is_suspect))
+            });
+            if looked.is_err() {
+                self.note(&path, Reason::Foreign);
+            }
+            let is_open = |(copy, _): &(Entry, bool)| copy.status.is_dir() && !self.is_excepted(&path);
+            Ok(looked.ok().filter(is_open).map(|(_, is_suspect)| (path, is_suspect)))
+        };
+        walk(Vec::from_iter(look(b".".into(), self.copy.top(), true)?), |(path, is_suspect)| {
+            let Ok((names, dir)) = self.copy.at(path).and_then(|dir| Ok((self.names_in(path, &dir)?, dir)))
+            else {
+                self.note(path, Reason::Foreign);
+                return Ok(Vec::new());
+            };
+            names.par_iter().map(|name| look(join(path, name), dir.child(name), *is_suspect)).collect()
+        })
+    }
+
+    fn judge_by_time(&self, path: &[u8], copy: &Entry) {
+        let is_unfinished = (copy.status.mode() & 0o7777, copy.status.uid()) == (0, 0);
+        if !copy.status.is_dir() && !is_unfinished && !self.marker.accounts_for(copy.ctime()) {
+            self.note(path, Reason::Foreign);
+        }
+    }
+
+    fn compare(&self, path: &[u8], copy: &Entry) -> io::Result<()> {
+        match self.original.find(path)? {
+            Some(original) if copy.status.is_dir() && original.status.is_dir() => {
+                for name in self.names_in(path, &original)?.difference(&copy.names()?) {
+                    let path = join(path, name);
+                    if self.known.covering(&path).is_none() {
+                        self.note(&path, Reason::Removed);
+                    }
+                }
+                // Whoever takes a stray file away again leaves a new time behind.
+                if path != b"." && copy.lacked_attribute(&original)?.is_some() {
+                    self.found.lock().directories.insert(path.into());
+                }
+            }
+            Some(original) if self.is_equal(copy, &original)? => {}
+            _ => self.note(path, Reason::Foreign),
+        }
+        Ok(())
+    }
+}

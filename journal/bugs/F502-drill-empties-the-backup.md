@@ -1,0 +1,11 @@
+# F502: a backup of a drill's copy emptied the true backup
+
+**How it showed.** A review of the code found it. The usual command, run on a claimed copy, mirrored that over the original's backup.
+
+**Cause.** A copy has its original's volume id, and the marker had nothing else.
+
+**Fix.** The marker has the copy's id too, which the status now gives.
+
+**Tests.** `drill-empties-the-true-backup`.
+
+**Cost.** A new field in the status. A backup that 0.2.0 made of a claimed copy is refused, since it can't be told from the original's.
