@@ -22,12 +22,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Mark};
 use shoal_format::limits::{MAX_MESSAGE, MAX_QUERY_TAGS};
-use shoal_format::wire::{Call, Reply};
+use shoal_format::wire::{Call, Cost, Reply};
 use shoal_format::{CommitNo, Incarnation, Settings, Term, codec};
 use tokio::sync::Semaphore;
 
@@ -167,10 +167,42 @@ pub async fn answer(
         let published = searches.published.read();
         searches.upper.lock().fetch(&searches.env, &searches.threads.volumes[place], &published);
     }
-    let mut reply = match call {
+    // A successor may have acknowledged commits that we know nothing of.
+    let confirming = OptionFuture::from(
+        (!is_confirmed && needs_confirming(&call))
+            .then(|| meter.count(volume.arbiter().lead(), |_| Cost::ROUND_TRIP)),
+    );
+    let (reply, lead) = futures::join!(look_up(searches, volume, call, is_confirmed), confirming);
+    if lead.transpose().map_err(io::Error::other)?.is_some_and(|lead| lead.term > searches.term) {
+        return Err(io::Error::other("there is a new leader"));
+    }
+    let mut reply = reply?;
+    if let Some(cost) = reply.cost_mut() {
+        *cost = meter.total();
+    }
+    if codec::size(&reply) > MAX_ANSWER {
+        searches.env.mark(Mark::SearchRefused);
+        return Ok(Reply::Busy);
+    }
+    Ok(reply)
+}
+
+/// Whether the answer is right only if our term is the latest.
+fn needs_confirming(call: &Call) -> bool {
+    match call {
+        // The view was confirmed when it was first given.
+        Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. } => false,
+        // Matches name their term, and the node asks the disk while it waits for them.
+        Call::Match(_) | Call::Cache(_) => false,
+        _ => true,
+    }
+}
+
+async fn look_up(searches: &Searches, volume: &Volume, call: Call, is_confirmed: bool) -> io::Result<Reply> {
+    Ok(match call {
         // One more is for the files that have no name.
         Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS + 1 => {
-            snapshot::take(searches, volume, &meter, &sought).await?
+            snapshot::take(searches, volume, &sought).await
         }
         Call::Match(asked) if asked.is_sound() => {
             matching::first_matches(searches, volume, asked, is_confirmed).await
@@ -184,13 +216,5 @@ pub async fn answer(
         }
         Call::Locate { ranges, view } => snapshot::locate(searches, volume, &ranges, view).await,
         _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a malformed search")),
-    };
-    if let Some(cost) = reply.cost_mut() {
-        *cost = meter.total();
-    }
-    if codec::size(&reply) > MAX_ANSWER {
-        searches.env.mark(Mark::SearchRefused);
-        return Ok(Reply::Busy);
-    }
-    Ok(reply)
+    })
 }

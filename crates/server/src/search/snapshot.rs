@@ -1,10 +1,9 @@
 //! Tells a node where the index entries and the items are that it will read for itself.
 
 use std::collections::BTreeSet;
-use std::io;
 
 use futures::future::join_all;
-use shoal_disk::{Meter, Volume};
+use shoal_disk::Volume;
 use shoal_env::Mark;
 use shoal_format::wire::{Cost, Origin, Reply, Sought, Sources, View};
 use shoal_format::{Ino, KeyRange};
@@ -79,23 +78,13 @@ impl Snapshot {
     }
 }
 
-/// As of every commit that was acknowledged before the call.
-pub async fn take(
-    searches: &Searches,
-    volume: &Volume,
-    meter: &Meter,
-    sought: &[Sought],
-) -> io::Result<Reply> {
+/// As of every commit that we acknowledged before the call.
+pub async fn take(searches: &Searches, volume: &Volume, sought: &[Sought]) -> Reply {
     let Some(snapshot) = Snapshot::of(searches, &searches.published.read(), sought) else {
-        return Ok(Reply::Busy);
+        return Reply::Busy;
     };
-    // A successor may have acknowledged commits that we know nothing of.
-    let lead = meter.count(volume.arbiter().lead(), |_| Cost::ROUND_TRIP);
-    let ((sources, end), lead) = futures::join!(snapshot.with_recent(searches, volume, sought), lead);
-    if lead.map_err(io::Error::other)?.term > searches.term {
-        return Err(io::Error::other("there is a new leader"));
-    }
-    Ok(Reply::Snapshot { sources, end, cost: Cost::default() })
+    let (sources, end) = snapshot.with_recent(searches, volume, sought).await;
+    Reply::Snapshot { sources, end, cost: Cost::default() }
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now. If they are too many, the node asks for less.

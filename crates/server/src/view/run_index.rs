@@ -43,9 +43,6 @@ impl Table {
     fn new(mut touches: Vec<RunRef>) -> Self {
         // Stable, and so quick to join two that are sorted already.
         touches.sort_by(|a, b| a.range.start.cmp(&b.range.start).then(b.commit.cmp(&a.commit)));
-        // Stamps are by far the most, and are read only under a lock, and so never as of an earlier commit.
-        let is_stamp = |keys: &KeyRange| keys.start.kind == Kind::Stamp && range::is_single(keys);
-        touches.dedup_by(|older, newer| is_stamp(&older.range) && older.range == newer.range);
         let (mut furthest, mut so_far) = (Vec::new(), 0);
         for first in (0..touches.len()).step_by(STRETCH) {
             let end_of = |place: &usize| &touches[*place].range.end;
@@ -181,6 +178,7 @@ mod tests {
         };
         assert_eq!(named(range::whole(Ino(5)), 6), [3, 4, 5, 6]);
         assert_eq!(named(inode.only(), 5), [1, 3]);
+        assert_eq!(named(stamp(1).only(), 4), [2, 3]);
     }
 
     proptest! {
