@@ -17,7 +17,7 @@ pub fn wants_json() -> bool {
 }
 
 pub fn start(is_daemon: bool) {
-    let default = if is_daemon { "info,fuser=error" } else { "error,shoal_cluster=warn" };
+    let default = if is_daemon { "info,fuser=error" } else { "error,shoal_cluster=warn,shoal_waiting=warn" };
     let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| default.into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| log_queue::Writer);
     let logger = logger.with_target(is_daemon).log_internal_errors(false);

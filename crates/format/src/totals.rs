@@ -319,7 +319,7 @@ pub enum Request {
     Beneath(Ino),
     /// Fails unless the totals are exact, or soon become so.
     Ready,
-    /// Has every node commit, and later news count that. If it `is_urgent`, a slow node isn't waited for.
+    /// Has every node commit, and later news count that. If it `is_urgent`, a silent node is waited for only until its lease is over.
     Settle {
         is_urgent: bool,
     },

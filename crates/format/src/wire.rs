@@ -353,12 +353,17 @@ pub enum Notice {
     Commit { is_binding: bool },
     /// A snapshot has been made or deleted. For every node.
     Snapshots { newest: Option<SnapshotId> },
-    /// The totals are about to be read. Every node commits, and then answers.
+    /// The totals are about to be read. Every node commits, and then answers. If it is about a directory, that is about
+    /// to get another place or other permissions, and only changes beneath it need be committed.
     Counting,
     /// A quota has changed. Every node gets the news, and then answers.
     Quotas,
     /// These bytes are about to change. For the holders of the file's [watch key](Key::watch). One heeds it if it watches any page.
     Overwriting(Range<u64>),
+    /// A snapshot's image is about to be taken. Every node begins no change for so long, commits, and then answers.
+    Pause(Duration),
+    /// Ends that early. It gets no answer.
+    Resume,
 }
 
 /// A file can't be run and written at once, nor be protected while it may be mapped.
@@ -373,6 +378,18 @@ pub enum Use {
 }
 
 impl Notice {
+    /// The nearest to it that a peer of this protocol knows.
+    pub fn in_protocol(&self, protocol: u32) -> Self {
+        match self {
+            Notice::Pause(_) | Notice::Resume if protocol < 17 => Notice::Counting,
+            known => known.clone(),
+        }
+    }
+
+    pub fn asks_for_commit(&self) -> bool {
+        matches!(self, Notice::Commit { .. } | Notice::Counting | Notice::Pause(_))
+    }
+
     pub fn is_for_all(&self) -> bool {
         matches!(
             self,
@@ -383,6 +400,8 @@ impl Notice {
                 | Notice::Snapshots { .. }
                 | Notice::Counting
                 | Notice::Quotas
+                | Notice::Pause(_)
+                | Notice::Resume
         )
     }
 }
@@ -483,7 +502,14 @@ pub struct Ticket {
 pub enum Call {
     /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.
-    Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool, served: crate::status::Served },
+    Heartbeat {
+        stamped: Vec<Ino>,
+        urgent: bool,
+        has_unsafe_sendfile: bool,
+        served: crate::status::Served,
+        /// It has had changes under a quota for longer than a commit should take.
+        is_behind: release::Since<17, bool>,
+    },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.
     Commit(Commit, Vec<Progress>, DirectoryChanges, Vec<(Ino, u64)>),
@@ -673,6 +699,8 @@ pub enum Reply {
     /// Oldest first.
     SnapshotList(Result<Vec<Snapshot>, snapshot::Problem>),
     Totals(Result<crate::totals::Answer, crate::quota::Problem>),
+    /// Some node has yet to commit, so the call is to be made again. The text says which, for the user. Since protocol 17.
+    Late(String),
 }
 
 impl Reply {

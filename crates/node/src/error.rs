@@ -81,6 +81,9 @@ pub enum Error {
     Interrupted,
     #[error("the search was refused or cut short; try again")]
     Retry,
+    /// Only [`Node::try_create_snapshot`](crate::Node::try_create_snapshot) gives it. Other calls wait.
+    #[error("{0}")]
+    Late(String),
     #[error("a file has been renamed to a path that the search had given already; search again")]
     Overtaken,
     #[error("{0}")]
@@ -183,9 +186,12 @@ impl Error {
             Error::TooManyOpen => libc::ENFILE,
             Error::TooMuchMemory => libc::ENOMEM,
             Error::Interrupted => libc::EINTR,
-            Error::Locked | Error::Retry | Error::Overtaken | Error::EndMoved | Error::NoLeader(_) => {
-                libc::EAGAIN
-            }
+            Error::Locked
+            | Error::Late(_)
+            | Error::Retry
+            | Error::Overtaken
+            | Error::EndMoved
+            | Error::NoLeader(_) => libc::EAGAIN,
             Error::Evicted
             | Error::Lost
             | Error::LocksLost

@@ -11,6 +11,7 @@ use shoal_env::{Instant, Outbox};
 use shoal_format::item::OwnStamp;
 use shoal_format::key::range;
 use shoal_format::lock::Need;
+use shoal_format::release::Since;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
@@ -41,6 +42,8 @@ pub struct Link {
     pub last_heartbeat: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,
+    /// The latest [`Reply::Late`], and when it came.
+    pub late: Option<(String, Instant)>,
 }
 
 struct Pending {
@@ -212,6 +215,7 @@ impl State {
                 urgent: !self.has_lease(now),
                 has_unsafe_sendfile,
                 served: self.served(),
+                is_behind: Since(self.is_behind_under_quota()),
             },
             now,
         )
@@ -389,9 +393,20 @@ impl Core {
             urgent: true,
             has_unsafe_sendfile: false,
             served: self.with(|state| state.served()),
+            is_behind: Since(self.with(|state| state.is_behind_under_quota())),
         })
         .await
         .map(drop)
+    }
+
+    /// For a call that all nodes must commit for. It waits until each has, or has been closed.
+    pub async fn call_patiently(&self, call: Call) -> Result<Reply> {
+        loop {
+            match self.call(call.clone()).await? {
+                Reply::Late(whom) => self.with(|state| state.link.late = Some((whom, self.env.now()))),
+                reply => return Ok(reply),
+            }
+        }
     }
 
     /// A call that means the same whichever incarnation makes it.

@@ -97,7 +97,10 @@ impl State {
     }
 
     pub fn has_room(&self) -> bool {
-        self.news.pressure < News::STOP && !self.is_open_set_over(2) && !self.pacer.gives_way
+        self.news.pressure < News::STOP
+            && !self.is_open_set_over(2)
+            && !self.pacer.gives_way
+            && self.snapshots.paused_by.is_none()
     }
 
     /// For a recall that must wait for a commit. One `stat` takes the lock several times, and if our writers took it back

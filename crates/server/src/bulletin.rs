@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_env::Instant;
 use shoal_format::quota::Bulletin;
+use shoal_format::release::Since;
 use shoal_format::state::State;
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub struct Bulletins {
     latest: Mutex<(Bulletin, Instant)>,
     /// Until then some node is taken to be silent, and so to keep deleted files from being freed.
     pub silent_until: Mutex<Instant>,
+    /// Until then some node is taken to be behind with its commits.
+    pub in_doubt_until: Mutex<Instant>,
 }
 
 impl Bulletins {
@@ -27,7 +30,7 @@ impl Bulletins {
             let spares_nameless = !state.away.is_empty() || now < *self.silent_until.lock();
             (*bulletin, *until) = (after(bulletin, state, spares_nameless), now + lasts);
         }
-        bulletin.clone()
+        Bulletin { is_in_doubt: Since(now < *self.in_doubt_until.lock()), ..bulletin.clone() }
     }
 }
 
@@ -48,6 +51,7 @@ fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
         quotas: quotas.into(),
         is_whole: true,
         edition,
+        is_in_doubt: Since(false),
         last_removal: if has_lost_any { edition } else { last.last_removal.max(1) },
     }
 }

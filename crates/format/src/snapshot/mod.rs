@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::schedule::{Schedule, Series};
 use crate::limits::MAX_NAME;
 use crate::record::{Refusal, Turnover, require};
+use crate::release::Since;
 use crate::{CommitNo, ExtentSet, Ptr, SnapshotId, Timestamp};
 
 /// The name in the root directory under which a mount shows them.
@@ -29,6 +30,8 @@ pub const DIRECTORY: &str = ".snapshots";
 pub const MAX_SNAPSHOTS: usize = 1024;
 /// A temporary snapshot is kept for so long after its reader was last heard of.
 pub const HOLD_TIME: Duration = Duration::from_secs(60);
+/// How often a reader renews its hold.
+pub const RENEWAL: Duration = Duration::from_secs(5);
 
 impl SnapshotId {
     /// No two listed snapshots have the same. A mount makes inode numbers from it.
@@ -142,11 +145,14 @@ pub enum Request {
     Take {
         token: u64,
         after: Option<CommitNo>,
+        /// The reader. Each but root has only a share of the temporary snapshots.
+        uid: Since<17, u32>,
     },
     /// Holds it for another [`HOLD_TIME`], and gives it unless it has been deleted.
     Renew {
         token: u64,
         id: SnapshotId,
+        uid: Since<17, u32>,
     },
     Release {
         token: u64,
@@ -164,7 +170,9 @@ pub enum Problem {
     Exists(String),
     #[error("there is no snapshot named {0:?}")]
     Missing(String),
-    #[error("the volume has {MAX_SNAPSHOTS} snapshots, which is the most; delete one")]
+    #[error(
+        "the volume has {MAX_SNAPSHOTS} snapshots, which is the most; delete one (temporary ones count too)"
+    )]
     TooMany,
     #[error("the volume is too full for another snapshot; delete one, or some files")]
     NoSpace,

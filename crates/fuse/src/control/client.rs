@@ -31,7 +31,21 @@ fn open_directory(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
+/// Tells the user why a call is waiting, once for each reason.
+#[derive(Default)]
+pub struct Delay(String);
+
+impl Delay {
+    pub fn report(&mut self, why: String) {
+        if self.0 != why {
+            tracing::warn!(target: "shoal_waiting", "{why}");
+            self.0 = why;
+        }
+    }
+}
+
 pub(super) struct Client {
+    delay: Delay,
     dir: File,
     unread: Bytes,
     protocol: u32,
@@ -43,7 +57,7 @@ impl Client {
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
-        let mut client = Self { dir, unread: Bytes::new(), protocol: 0 };
+        let mut client = Self { delay: Delay::default(), dir, unread: Bytes::new(), protocol: 0 };
         for protocol in PROTOCOLS.rev() {
             client.protocol = protocol;
             match client.send(ask) {
@@ -114,6 +128,10 @@ impl Client {
         {
             Told::Failed { errno, message } => {
                 Err(io::Error::new(io::Error::from_raw_os_error(errno).kind(), message))
+            }
+            Told::Waiting(why) => {
+                self.delay.report(why);
+                Ok(Told::Working)
             }
             told => Ok(told),
         }

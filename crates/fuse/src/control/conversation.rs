@@ -28,6 +28,8 @@ pub struct Conversation {
     /// That of the latest question.
     protocol: u32,
     slow: Option<Slow>,
+    /// When that was asked, if all nodes must commit for it.
+    needs_commits_since: Option<shoal_env::Instant>,
     unsent: Bytes,
     /// Held for as long as any of those is.
     seat: Option<Arc<Seat>>,
@@ -210,6 +212,9 @@ impl Conversation {
     ) -> Result<(), Error> {
         let seat = self.seat.clone().expect("it is taken before any exchange");
         let caller = caller(node, asker, (device, top), seat);
+        let needs_commits =
+            matches!(ask, Ask::Changes(_) | Ask::Du | Ask::Hold | Ask::Quotas | Ask::ChangeQuota(..));
+        self.needs_commits_since = needs_commits.then(|| node.env().now());
         match ask {
             Ask::Status => {
                 let status = Status { damaged_paths: Vec::new(), ..node.status().await? };
@@ -302,8 +307,17 @@ impl Conversation {
             return frame(self.protocol, Err(Error::Invalid("nothing was asked")));
         };
         match node.env().timeout(PATIENCE, slow.answers.next()).await {
-            Ok(answer) => answer.unwrap_or_else(|| frame(self.protocol, Err(Error::Left))),
-            Err(TimedOut) => frame(self.protocol, Ok(Told::Working)),
+            Ok(answer) => {
+                self.needs_commits_since = None;
+                answer.unwrap_or_else(|| frame(self.protocol, Err(Error::Left)))
+            }
+            Err(TimedOut) => {
+                let since = self.needs_commits_since.filter(|_| self.protocol >= 17);
+                frame(
+                    self.protocol,
+                    Ok(since.and_then(|it| node.late_node(it)).map_or(Told::Working, Told::Waiting)),
+                )
+            }
         }
     }
 }

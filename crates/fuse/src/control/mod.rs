@@ -25,6 +25,7 @@ use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
+pub(crate) use self::client::Delay;
 pub(crate) use self::client::explain_refusal;
 pub use self::client::{
     change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
@@ -106,6 +107,8 @@ enum Told {
     Quotas(Vec<shoal_node::ListedQuota>),
     Moved(shoal_node::Moved),
     Pruned(shoal_node::Pruned),
+    /// Nothing yet, and why. Since protocol 17.
+    Waiting(String),
 }
 
 impl Told {

@@ -37,7 +37,7 @@ pub async fn answer(node: &Node, asker: Asker, packet: &[u8]) -> Result<Vec<u8>>
             .await
             .map(|all| all.into_iter().filter(|snapshot| snapshot.id > after).take(LISTED_AT_ONCE).collect()),
         _ if !asker.administers() => Err(Problem::NotRoot.into()),
-        Ask::Create(name) => node.create_snapshot(&name).await.map(|()| Vec::new()),
+        Ask::Create(name) => node.try_create_snapshot(&name).await.map(|()| Vec::new()),
         Ask::Delete(name) => node.delete_snapshot(&name).await.map(|()| Vec::new()),
     };
     Ok(codec::encode::<Answer>(&outcome.map_err(failure)))
@@ -69,7 +69,14 @@ fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
 
 /// Of the whole volume that `mount`, which is any directory of one, belongs to.
 pub fn create_snapshot(mount: &Path, name: &str) -> io::Result<()> {
-    ask(mount, &Ask::Create(name.into())).map(drop)
+    // A program can't be interrupted within an `ioctl`, so a long wait is made of many.
+    let mut delay = crate::control::Delay::default();
+    loop {
+        match ask(mount, &Ask::Create(name.into())) {
+            Err(late) if late.kind() == io::ErrorKind::WouldBlock => delay.report(late.to_string()),
+            made => return made.map(drop),
+        }
+    }
 }
 
 pub fn delete_snapshot(mount: &Path, name: &str) -> io::Result<()> {

@@ -57,6 +57,8 @@ impl State {
             Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
+            Notice::Pause(most) => return self.pause_for_snapshot(ticket, most),
+            Notice::Resume => return self.resume_after_snapshot(),
             Notice::Counting | Notice::Quotas => return self.heed_accountant(ticket, notice),
             Notice::Snapshots { newest } => {
                 self.note_newest_snapshot(newest);

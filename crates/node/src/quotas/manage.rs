@@ -51,7 +51,11 @@ impl Node {
         core.with(|state| state.relabeller.failure = None);
         match subject {
             Subject::User(uid) => drop(core.ask_about_totals(Request::LimitUser { uid, change }).await?),
-            Subject::Tree(dir) => self.limit_tree(dir, change).await?,
+            Subject::Tree(dir) => {
+                // This waits for a silent node, which would lose its work if we took its locks.
+                core.settle_quotas(false).await?;
+                self.limit_tree(dir, change).await?
+            }
         }
         core.ask_about_totals(Request::Publish).await?;
         let mut has_waited = false;

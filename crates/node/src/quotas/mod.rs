@@ -2,7 +2,7 @@
 //!
 //! The news tells every node how each quota stands, and the node adds its own changes since. So a change that fits
 //! costs no message. That figure lacks what other nodes have deleted and not committed, so before a node begins to
-//! refuse, it has them all commit.
+//! refuse, it has them all commit. So it does before it adds anything, while the news says that some node can't commit in time.
 //!
 //! Only sizes count, and no write-back changes a size. A ring's calls can't be refused, so near a limit it gets no lease.
 
@@ -45,6 +45,10 @@ pub struct Quotas {
     lent: BTreeSet<(Ino, u32)>,
     /// Some quota has come near its limit since those were last looked at.
     is_any_tight: bool,
+    /// See [`Bulletin::is_in_doubt`].
+    is_in_doubt: bool,
+    /// Until then we go by the news all the same, since all nodes have just committed.
+    trusted_until: Instant,
 }
 
 /// Which quotas can refuse a transaction.
@@ -80,7 +84,7 @@ impl Quotas {
     }
 
     fn is_tight(&self, subject: Subject) -> bool {
-        refuses(&self.with_own(subject, &self.table.all[&subject]), RING_CREDIT)
+        self.is_in_doubt || refuses(&self.with_own(subject, &self.table.all[&subject]), RING_CREDIT)
     }
 
     fn has_room_for_ring(&self, (tree, uid): (Ino, u32)) -> bool {
@@ -102,8 +106,10 @@ impl Quotas {
 
 impl State {
     pub fn hear_of_quotas(&mut self, bulletin: &Bulletin) {
-        let Quotas { table, is_any_tight, .. } = &mut self.quotas;
-        *is_any_tight |= bulletin.quotas.iter().any(|(.., quota)| refuses(quota, RING_CREDIT));
+        let Quotas { table, is_any_tight, is_in_doubt, .. } = &mut self.quotas;
+        *is_in_doubt = bulletin.is_in_doubt.0;
+        *is_any_tight |=
+            *is_in_doubt || bulletin.quotas.iter().any(|(.., quota)| refuses(quota, RING_CREDIT));
         if bulletin.is_whole {
             table.all.clear();
         }
@@ -113,6 +119,14 @@ impl State {
         if bulletin.is_any_relabelling {
             self.offer_to_relabel();
         }
+    }
+
+    /// Whether changes that count towards a quota should have been committed by now.
+    pub fn is_behind_under_quota(&self) -> bool {
+        let in_time = self.settings.commit_interval + 2 * self.settings.heartbeat;
+        let overdue = self.items.uncommitted().filter(|changes| self.env.now() - changes.since > in_time);
+        let mut lines = overdue.flat_map(|changes| changes.sums.iter());
+        lines.any(|(line, _)| self.quotas.table.subjects_of(line).into_iter().next().is_some())
     }
 
     fn sum_own(&mut self, heard: CommitNo) {
@@ -147,6 +161,15 @@ impl Txn<'_> {
                     None => growth.push((subject, *amount)),
                 }
             }
+        }
+        let adds = |more: &Amount| more.files > 0 || more.directories > 0 || more.bytes > 0;
+        if is_certain {
+            quotas.trusted_until = self.now + CERTAIN_FOR / 2;
+        } else if quotas.is_in_doubt
+            && self.now >= quotas.trusted_until
+            && growth.iter().any(|(_, more)| adds(more))
+        {
+            return Miss::Quota.stop();
         }
         for (subject, more) in growth {
             let quota = quotas.with_own(subject, &quotas.table.all[&subject]);

@@ -10,18 +10,20 @@ mod view;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use shoal_disk::recover::read_image;
 use shoal_env::Lane;
 use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, check_name};
-use shoal_format::wire::{Call, Reply, Ticket};
+use shoal_format::wire::{Call, Notice, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
 
 pub use self::feed::{ChangeKind, ChangeQuery, Changed, Until};
 pub use self::masks::{Confines, Hidden};
 pub use self::temporary::Temporary;
 pub use self::view::Image;
+use crate::rings::Shut;
 use crate::state::{Core, Ending, State};
 use crate::{Error, Node, Result};
 
@@ -32,6 +34,8 @@ const IDLE_VIEWS: usize = 8;
 pub struct Snapshots {
     /// This node is itself a view of one.
     pub is_view: bool,
+    /// While this notice is in force, no change may begin.
+    pub paused_by: Option<u64>,
     list: Option<Arc<[Snapshot]>>,
     /// How often that has been dropped.
     drops: u64,
@@ -76,6 +80,25 @@ impl State {
         }
     }
 
+    pub fn pause_for_snapshot(&mut self, ticket: Ticket, most: Duration) {
+        let Some(core) = self.core.upgrade() else { return };
+        Shut::new(&mut *self).snapshots.paused_by = Some(ticket.number);
+        self.heed_accountant(ticket, Notice::Counting);
+        self.env.detach(Lane::Prompt, async move {
+            core.env.sleep(most).await;
+            core.with(|state| {
+                if state.snapshots.paused_by == Some(ticket.number) {
+                    state.resume_after_snapshot();
+                }
+            });
+        });
+    }
+
+    pub fn resume_after_snapshot(&mut self) {
+        Shut::new(&mut *self).snapshots.paused_by = None;
+        self.signals.progress.raise();
+    }
+
     /// Answers once all that programs have done here is committed, stores to mapped pages too.
     pub fn commit_for_snapshot(&mut self, ticket: Ticket) {
         let Some(core) = self.core.upgrade() else { return };
@@ -89,12 +112,17 @@ impl State {
     }
 }
 
+fn list_in(reply: Reply) -> Result<Vec<Snapshot>> {
+    match reply {
+        Reply::SnapshotList(list) => Ok(list?),
+        Reply::Late(whom) => Err(Error::Late(whom)),
+        _ => Err(Error::unexpected()),
+    }
+}
+
 impl Core {
     async fn manage_snapshots(&self, request: Request) -> Result<Vec<Snapshot>> {
-        match self.call(Call::ManageSnapshots(request)).await? {
-            Reply::SnapshotList(list) => Ok(list?),
-            _ => Err(Error::unexpected()),
-        }
+        list_in(self.call_patiently(Call::ManageSnapshots(request)).await?)
     }
 
     pub async fn list_snapshots_anew(&self) -> Result<Vec<Snapshot>> {
@@ -121,12 +149,22 @@ impl Core {
 impl Node {
     /// Keeps all that any node had done before this call, synced or not. It is durable when this returns.
     pub async fn create_snapshot(&self, name: &str) -> Result<()> {
+        loop {
+            match self.try_create_snapshot(name).await {
+                Err(Error::Late(_)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The same, but fails with [`Error::Late`] rather than wait for long. No snapshot is made then.
+    pub async fn try_create_snapshot(&self, name: &str) -> Result<()> {
         check_name(name)?;
         if self.has_name(Ino::ROOT, DIRECTORY.as_bytes()).await? {
             return Err(Problem::DirectoryTaken.into());
         }
         let request = Request::Create { name: name.into(), token: self.core.env.random() };
-        self.core.manage_snapshots(request).await.map(drop)
+        list_in(self.core.call(Call::ManageSnapshots(request)).await?).map(drop)
     }
 
     /// Its views fail from then on, with [`Problem::Deleted`].

@@ -15,7 +15,7 @@ use crate::{Caller, Error, FileType, Node, Query, Result};
 
 impl Core {
     pub async fn ask_about_totals(&self, request: Request) -> Result<Answer> {
-        match self.call(Call::Totals(request)).await? {
+        match self.call_patiently(Call::Totals(request)).await? {
             Reply::Totals(answer) => Ok(answer?),
             _ => Err(Error::unexpected()),
         }
@@ -36,6 +36,11 @@ impl State {
 }
 
 impl Node {
+    /// Says which node is holding up totals and snapshots, if the leader has named one after `since`.
+    pub fn late_node(&self, since: shoal_env::Instant) -> Option<String> {
+        self.core.with(|state| state.link.late.clone()).filter(|(_, at)| *at > since).map(|(whom, _)| whom)
+    }
+
     /// What the caller's `find` would count from `top`, each inode once, by owner. All that any node had done before the call
     /// is in it, synced or not.
     pub async fn du(&self, top: Ino, caller: Caller) -> Result<ByUser> {

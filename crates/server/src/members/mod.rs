@@ -12,6 +12,7 @@
 //! can be repeated, so a new leader just carries on.
 
 mod away;
+mod commits;
 mod forfeits;
 mod knocks;
 mod leases;
@@ -40,8 +41,9 @@ use tracing::warn;
 
 use self::away::Countdowns;
 pub use self::away::count_down;
+pub use self::commits::Late;
 use self::knocks::Knocks;
-use self::leases::with_slack;
+pub use self::leases::with_slack;
 pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
 pub use self::notices::Posted;

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_env::{Lane, Signal};
@@ -161,7 +162,9 @@ impl Posted {
             // Whatever its clock, it will know that it was away, and look at its open files by itself.
             let is_spared = !self.notice.is_for_all() && is_past(|lease| lease.saturating_mul(2));
             if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
-                roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
+                roster.outboxes.get(&holder).inspect(|outbox| {
+                    outbox.send(&ToNode::Notice(self.ticket, self.notice.in_protocol(outbox.protocol())))
+                });
             }
             let lingers = || {
                 matches!(self.notice, Notice::Size(_) | Notice::Lost)
@@ -170,10 +173,10 @@ impl Posted {
             };
             let mut is_lapsed = is_past(|lease| lease) && !lingers();
             let may_write = |holder| roster.lock_map.is_some() || self.members.locks.may_write(holder);
-            if is_lapsed
-                && self.notice == (Notice::Commit { is_binding: true })
-                && (seat.undeclared || seat.holder.is_some_and(may_write))
-            {
+            let may_have_changes = || seat.undeclared || seat.holder.is_some_and(may_write);
+            if is_lapsed && self.notice.asks_for_commit() && !may_have_changes() {
+                continue;
+            } else if is_lapsed && self.notice == (Notice::Commit { is_binding: true }) {
                 self.answers.owing.lock().insert(*who);
                 is_lapsed = false;
             }
@@ -188,9 +191,24 @@ impl Posted {
         reply
     }
 
+    /// Waits no longer than `patience`, and gives those who haven't answered: with a lease, and without.
+    pub(super) async fn unanswered_after(mut self, patience: Duration) -> [Vec<Incarnation>; 2] {
+        let members = self.members.clone();
+        if members.env.timeout(patience, self.wait()).await.is_err() {
+            members.with_roster(|roster| self.tell(roster));
+        }
+        let noted = self.answers.noted.lock();
+        [&self.awaited, &self.lapsed]
+            .map(|all| all.iter().copied().filter(|who| !noted.contains_key(who)).collect())
+    }
+
     /// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
     /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
     pub async fn answered(mut self) -> Reply {
+        self.wait().await
+    }
+
+    async fn wait(&mut self) -> Reply {
         let members = self.members.clone();
         if let Openers::Asked(answer) = &mut self.openers {
             self.openers = answer.await.map_or(Openers::All, Openers::These);

@@ -11,6 +11,7 @@ use shoal_format::wire::{Call, DirectoryChanges, Reply};
 use tracing::{error, info};
 
 use super::{Parts, Session, broken};
+use crate::members::Late;
 use crate::{compact, search, space};
 
 impl Session<'_> {
@@ -21,8 +22,11 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, is_behind } => {
                 let now = parts.env.now();
+                if is_behind.0 {
+                    *parts.backlog.bulletins.in_doubt_until.lock() = now + parts.settings.longest_silence();
+                }
                 self.with_roster(|roster| {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {
@@ -66,9 +70,9 @@ impl Session<'_> {
             }
             Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
             Call::ManageSnapshots(request) => {
-                Ok(Reply::SnapshotList(parts.snapshotter.answer(request).await))
+                Ok(self.unless_late(|| parts.snapshotter.answer(request.clone())).await)
             }
-            Call::Totals(request) => Ok(Reply::Totals(parts.accountant.answer(request).await)),
+            Call::Totals(request) => Ok(self.unless_late(|| parts.accountant.answer(request.clone())).await),
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)
@@ -131,6 +135,21 @@ impl Session<'_> {
             Err(refusal) => {
                 error!(incarnation = %self.who, %refusal, "refused a node's request");
                 Ok(Some(Reply::Refused(refusal)))
+            }
+        }
+    }
+
+    /// For a call that all nodes must commit for. It is the caller who tries again, so that ends when nobody is waiting.
+    async fn unless_late<F: Future<Output = Result<Reply, Late>>>(&self, attempt: impl Fn() -> F) -> Reply {
+        loop {
+            let late = match attempt().await {
+                Ok(reply) => return reply,
+                Err(late) => late,
+            };
+            // Each try has all other nodes commit.
+            self.parts.env.sleep(2 * self.parts.settings.heartbeat).await;
+            if self.outbox.protocol() >= 17 {
+                return Reply::Late(late.to_string());
             }
         }
     }

@@ -1,27 +1,33 @@
 //! Makes and deletes snapshots, for a node or by the schedule. `space/keeper` sees to their space.
 //!
 //! A snapshot holds only commits, so every node commits first. Nodes cache the list, so all are told of a change before its caller is.
+//!
+//! A named snapshot is of one moment: no node changes anything between its last commit and the image. Otherwise it could
+//! have one node's deletion of a file, and lack the copy that another had made before.
 
 mod temporary;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use shoal_env::Env;
+use shoal_env::{Env, Instant};
 use shoal_format::record::Record;
 use shoal_format::snapshot::{Maker, Problem, Request, Series, Snapshot, Snapshots, Step};
-use shoal_format::wire::Notice;
-use shoal_format::{Incarnation, Ino, Settings, SnapshotId};
+use shoal_format::wire::{Notice, Reply};
+use shoal_format::{Settings, SnapshotId};
 use tracing::{info, warn};
 
 use crate::election::Heartbeat;
 use crate::journal::Journal;
-use crate::members::{Members, Posted};
+use crate::members::{Late, Members, with_slack};
 use crate::space::Allocator;
 use crate::view;
 
-/// For so many leases a snapshot waits for the nodes to commit. A silent one is fenced after one or two.
+/// For so many leases one try waits for the nodes that have a lease.
 const LEASES_TO_COMMIT: u32 = 8;
+/// Unlike the others that ask for a commit, it has stores to mapped pages written back first.
+const COMMIT: Notice = Notice::Commit { is_binding: false };
 
 pub struct Snapshotter {
     pub env: Env,
@@ -32,57 +38,94 @@ pub struct Snapshotter {
     pub allocator: Arc<Allocator>,
     pub members: Arc<Members>,
     pub holds: tokio::sync::Mutex<temporary::Holds>,
+    /// Held while writers are paused. It says when they may next be.
+    pub pausing: tokio::sync::Mutex<Instant>,
 }
 
 impl Snapshotter {
-    pub async fn answer(&self, request: Request) -> Result<Vec<Snapshot>, Problem> {
+    pub async fn answer(&self, request: Request) -> Result<Reply, Late> {
         // A successor may have made or deleted some.
         self.heartbeat.confirm().await;
-        match request {
-            Request::List => {}
-            Request::Create { name, token } => self.create(name, Maker::Call { token }).await?,
-            Request::Delete(id) => self.delete(id).await,
-            Request::Take { token, after } => return Ok(Vec::from_iter(self.take(token, after).await?)),
-            Request::Renew { token, id } => return Ok(Vec::from_iter(self.renew(token, id).await)),
+        let named = || self.list().live().filter(|it| !it.is_temporary()).cloned().collect();
+        Ok(Reply::SnapshotList(match request {
+            Request::List => Ok(named()),
+            Request::Create { name, token } => {
+                self.create(name, Maker::Call { token }).await?.map(|()| named())
+            }
+            Request::Delete(id) => {
+                self.delete(id).await;
+                Ok(named())
+            }
+            Request::Take { token, after, uid } => {
+                if after.is_none() {
+                    self.have_all_commit().await?;
+                }
+                self.take(token, after, uid.0).await.map(Vec::from_iter)
+            }
+            Request::Renew { token, id, uid } => Ok(Vec::from_iter(self.renew(token, id, uid.0).await)),
             Request::Release { token } => {
                 self.release(token).await;
-                return Ok(Vec::new());
+                Ok(Vec::new())
             }
-        }
-        Ok(self.list().live().filter(|it| !it.is_temporary()).cloned().collect())
+        }))
     }
 
     fn list(&self) -> Snapshots {
         self.published.read().state.snapshots()
     }
 
-    async fn tell_all(&self, notice: Notice) {
-        let post = |roster: &mut _| Posted::new(&self.members, roster, Incarnation(0), Ino::VOLUME, notice);
-        self.members.with_roster(post).answered().await;
+    async fn have_all_commit(&self) -> Result<(), Late> {
+        self.members.have_all_commit(COMMIT, self.settings.lease * LEASES_TO_COMMIT).await
     }
 
     async fn announce(&self) {
         let newest = self.list().newest();
-        self.tell_all(Notice::Snapshots { newest }).await;
+        self.members.tell_all(Notice::Snapshots { newest }).answered().await;
     }
 
-    async fn create(&self, name: String, maker: Maker) -> Result<(), Problem> {
-        let list = self.list();
-        if list.named(&name).is_none_or(|made| made.maker != maker) {
-            list.admit(&name)?;
-            // Nobody has asked for a scheduled one just now, so it isn't worth any node's unsynced changes.
-            let is_binding = matches!(maker, Maker::Call { .. });
-            let committing = self.tell_all(Notice::Commit { is_binding });
-            if self.env.timeout(self.settings.lease * LEASES_TO_COMMIT, committing).await.is_err()
-                && is_binding
-            {
-                return Err(Problem::NodeIsLate);
+    async fn create(&self, name: String, maker: Maker) -> Result<Result<(), Problem>, Late> {
+        let mut pause = self.settings.heartbeat;
+        while self.list().named(&name).is_none_or(|made| made.maker != maker) {
+            if let Err(problem) = self.list().admit(&name) {
+                return Ok(Err(problem));
             }
-            self.allocator.make_snapshot(name.clone(), maker).await?;
-            info!(event = "snapshot_made", name, "made a snapshot");
+            let made = match self.have_all_commit().await {
+                Err(late) if matches!(maker, Maker::Call { .. }) => return Err(late),
+                // A schedule goes ahead with what has been committed.
+                Err(late) if !late.are_all_silent() => {
+                    warn!(name, "a scheduled snapshot goes ahead after {late}");
+                    self.allocator.make_snapshot(name.clone(), maker.clone(), None).await
+                }
+                _ => self.make_within(pause, &name, &maker).await,
+            };
+            match made {
+                Ok(()) => {
+                    info!(event = "snapshot_made", name, "made a snapshot");
+                    break;
+                }
+                Err(Problem::NodeIsLate) => pause = (2 * pause).min(self.settings.lease * LEASES_TO_COMMIT),
+                Err(problem) => return Ok(Err(problem)),
+            }
         }
         self.announce().await;
-        Ok(())
+        Ok(Ok(()))
+    }
+
+    /// Pauses all writers for so long at most. Fails with [`Problem::NodeIsLate`] if that isn't enough.
+    async fn make_within(&self, pause: Duration, name: &str, maker: &Maker) -> Result<(), Problem> {
+        let mut due = self.pausing.lock().await;
+        self.env.sleep(*due - self.env.now()).await;
+        let began = self.env.now();
+        let made = match self.members.have_all_commit(Notice::Pause(with_slack(pause)), pause).await {
+            Err(late) if !late.are_all_silent() || matches!(maker, Maker::Call { .. }) => {
+                Err(Problem::NodeIsLate)
+            }
+            _ => self.allocator.make_snapshot(name.into(), maker.clone(), Some(began + pause)).await,
+        };
+        drop(self.members.tell_all(Notice::Resume));
+        // Writers get half of the time, however many snapshots are made.
+        *due = self.env.now() + pause.min(self.env.now() - began);
+        made
     }
 
     async fn delete(&self, id: SnapshotId) {
@@ -120,7 +163,9 @@ impl Snapshotter {
     /// No old snapshot goes unless a new one has been made.
     async fn advance(&self, series: &Series, name: String) {
         let maker = Maker::Schedule(series.label.clone());
-        if let Err(problem) = self.create(name.clone(), maker.clone()).await {
+        if let Err(problem) =
+            self.create(name.clone(), maker.clone()).await.unwrap_or(Err(Problem::NodeIsLate))
+        {
             return warn!(event = "snapshot_skipped", name, "a scheduled snapshot is skipped: {problem}");
         }
         let ours = Vec::from_iter(self.list().live().filter(|it| it.maker == maker).map(|it| it.id));

@@ -14,13 +14,13 @@ use shoal_env::{Env, Instant};
 use shoal_format::quota::Problem;
 use shoal_format::record::Record;
 use shoal_format::totals::{Answer, Request, Step, Totals};
-use shoal_format::wire::Notice;
+use shoal_format::wire::{Notice, Reply};
 use shoal_format::{Incarnation, Ino, Settings};
 
 use crate::backlog::Backlog;
 use crate::election::Heartbeat;
 use crate::journal::Journal;
-use crate::members::{Members, Posted};
+use crate::members::{Late, Members};
 use crate::space::Allocator;
 use crate::view;
 
@@ -49,17 +49,27 @@ pub struct Accountant {
 #[derive(Default)]
 pub struct Rounds {
     begun: AtomicU64,
-    /// The last that ended, and when another may begin.
-    ended: tokio::sync::Mutex<(u64, Instant)>,
+    /// The last that ended, when another may begin, and who was late for it.
+    ended: tokio::sync::Mutex<(u64, Instant, Option<Late>)>,
 }
 
 impl Accountant {
-    pub async fn answer(&self, request: Request) -> Result<Answer, Problem> {
+    pub async fn answer(&self, request: Request) -> Result<Reply, Late> {
+        if matches!(request, Request::Beneath(_) | Request::Settle { .. }) {
+            match self.join_round().await {
+                Err(late)
+                    if late.are_all_silent() && matches!(request, Request::Settle { is_urgent: true }) => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(Reply::Totals(self.answer_from_commits(request).await))
+    }
+
+    async fn answer_from_commits(&self, request: Request) -> Result<Answer, Problem> {
         // A successor may have taken commits.
         self.heartbeat.confirm().await;
         match request {
             Request::Beneath(dir) => {
-                self.have_all_commit().await;
                 return Ok(Answer::Beneath(self.look(|totals| totals.beneath(dir)).flatten()));
             }
             Request::Abandoned => return Ok(Answer::Abandoned(self.hand_over())),
@@ -73,9 +83,7 @@ impl Accountant {
                     self.env.sleep(self.settings.heartbeat / 4).await;
                 }
             }
-            Request::Settle { is_urgent } => {
-                let patience = if is_urgent { 2 * self.settings.heartbeat } else { 4 * self.settings.lease };
-                let _ = self.env.timeout(patience, self.have_all_commit()).await;
+            Request::Settle { .. } => {
                 let (now, lease) = (self.env.now(), self.settings.lease);
                 if self
                     .members
@@ -91,7 +99,7 @@ impl Accountant {
             }
             Request::Publish => {
                 self.backlog.bulletins.outdate();
-                self.tell_all(Notice::Quotas).await
+                self.members.tell_all(Notice::Quotas).answered().await;
             }
         }
         Ok(Answer::Done)
@@ -122,25 +130,20 @@ impl Accountant {
         self.look(|_| ()).is_some()
     }
 
-    async fn tell_all(&self, notice: Notice) {
-        let post = |roster: &mut _| Posted::new(&self.members, roster, Incarnation(0), Ino::VOLUME, notice);
-        self.members.with_roster(post).answered().await;
-    }
-
-    /// A node that has lost its lease, or can't commit for two, is passed over, and isn't fenced.
-    async fn have_all_commit(&self) {
+    async fn join_round(&self) -> Result<(), Late> {
         let too_early = self.rounds.begun.load(SeqCst);
         let mut ended = self.rounds.ended.lock().await;
         if ended.0 > too_early {
-            return;
+            return ended.2.clone().map_or(Ok(()), Err);
         }
         if ended.1 > self.env.now() {
             self.env.sleep(ended.1 - self.env.now()).await;
         }
         let last_commit = || self.published.read().state.catalog.last_commit.0;
         let (round, before) = (self.rounds.begun.fetch_add(1, SeqCst) + 1, last_commit());
-        let _ = self.env.timeout(2 * self.settings.lease, self.tell_all(Notice::Counting)).await;
+        let outcome = self.members.have_all_commit(Notice::Counting, 2 * self.settings.lease).await;
         let rest = REST_PER_COMMIT.mul_f64((last_commit() - before) as f64);
-        *ended = (round, self.env.now() + rest.min(self.settings.heartbeat));
+        *ended = (round, self.env.now() + rest.min(self.settings.heartbeat), outcome.clone().err());
+        outcome
     }
 }

@@ -131,22 +131,31 @@ fn a_volume_whose_reserve_snapshots_have_used_up_can_delete_them_and_go_on() {
 }
 
 #[test]
-fn a_silent_node_is_fenced_for_a_snapshot_only_if_it_may_have_changes() {
+fn a_snapshot_waits_for_a_silent_node_only_if_it_may_have_changes_and_holds_no_writer_up() {
     play(0..4, small(), async |cluster, [operator, busy, idle, other, _]| {
         tagged_file(&other, "never synced").await;
-        let ino = tagged_file(&busy, "synced").await;
+        let (ino, others) = (tagged_file(&busy, "synced").await, tagged_file(&other, "other").await);
         busy.sync().await.unwrap();
         operator.create_snapshot().await.unwrap();
-        busy.write(ino, 0, "lost".into()).await.unwrap();
-        [&busy, &idle].into_iter().for_each(|node| node.process.strike(Blow::Pause(20 * SECOND)));
-        let began = cluster.world.elapsed();
-        operator.create_snapshot().await.unwrap();
-        assert!(cluster.world.elapsed() - began < 2 * cluster.shape.settings.lease);
+        busy.write(ino, 0, "kept".into()).await.unwrap();
+        let (began, lease) = (cluster.world.elapsed(), cluster.shape.settings.lease);
+        busy.process.strike(Blow::Pause(3 * lease));
+        idle.process.strike(Blow::Pause(5 * lease));
+        let (name, ()) = futures::join!(operator.create_snapshot(), async {
+            while cluster.world.elapsed() - began < 3 * lease {
+                let before = cluster.world.elapsed();
+                other.tag(others, "a", "x").await.unwrap();
+                assert!(cluster.world.elapsed() - before < lease / 4);
+                cluster.world.sleep(lease / 8).await;
+            }
+        });
+        assert!((3 * lease..4 * lease).contains(&(cluster.world.elapsed() - began)));
+        operator.read_snapshot(cluster, &name.unwrap(), 1).await.unwrap();
+        cluster.world.sleep(20 * SECOND).await;
         assert_eq!(
             (cluster.world.count(Mark::NodeFenced), cluster.judge.model.lock().lost_changes()),
-            (1, 1)
+            (0, 0)
         );
-        cluster.world.sleep(20 * SECOND).await;
         assert_eq!(idle.snapshots().await.unwrap().len(), 2);
     });
 }

@@ -25,6 +25,9 @@ use crate::{Caller, Error, Node, Result};
 const LANE: Lane = Lane::Query { is_long: true };
 /// How often a follower that has caught up asks for more.
 const POLL: Duration = Duration::from_millis(100);
+/// The leader tries twice a second. By then the temporary snapshots that nobody holds have gone, and only an operator
+/// can make room in the list.
+const MOST_REFUSALS: u32 = 6;
 
 /// Which changes are wanted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -114,7 +117,10 @@ impl Node {
         let first = Side::named(&viewer, &viewer.query.since).await?;
         let second = match &viewer.query.until {
             Until::Snapshot(name) => Side::named(&viewer, name).await?,
-            Until::Now | Until::Follow => Side::temporary(&viewer, self.temporary_snapshot().await?).await?,
+            Until::Now | Until::Follow => {
+                let present = self.take_temporary(None, viewer.caller.uid).await?;
+                Side::temporary(&viewer, present.ok_or_else(Error::unexpected)?).await?
+            }
         };
         for side in [&first, &second] {
             side.check_way_to_top(&viewer).await?;
@@ -144,9 +150,13 @@ impl Feed {
     async fn next_round(&mut self) -> Result<()> {
         let ([passed, reached], node) = (&mut self.round.sides, &self.viewer.node);
         passed.release();
+        let mut refusals = 0;
         let later = loop {
-            match node.take_temporary(Some(reached.catalog.last_commit)).await {
+            let taken = node.take_temporary(Some(reached.catalog.last_commit), self.viewer.caller.uid).await;
+            refusals += u32::from(matches!(taken, Err(Error::Snapshot(Problem::TooMany))));
+            match taken {
                 Ok(Some(later)) => break later,
+                Err(error) if refusals > MOST_REFUSALS => return Err(error),
                 Ok(None)
                 | Err(Error::Snapshot(Problem::NoSpace | Problem::TooMany | Problem::TooManyReaders)) => {
                     node.env().sleep(POLL).await

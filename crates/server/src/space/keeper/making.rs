@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_disk::{Error, Result};
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::features::SNAPSHOTS;
 use shoal_format::record::Record;
 use shoal_format::snapshot::{HeldTree, Maker, Problem, Snapshot, Step};
@@ -18,14 +18,21 @@ use crate::space::{Allocator, Loan, Need, Settler};
 pub struct Order {
     name: String,
     maker: Maker,
+    until: Option<Instant>,
     outcome: oneshot::Sender<Result<(), Problem>>,
 }
 
 impl Allocator {
     /// Returns once there is a durable snapshot of all that was durable at the call, or at an earlier one by this maker.
-    pub async fn make_snapshot(&self, name: String, maker: Maker) -> Result<(), Problem> {
+    /// It fails with [`Problem::NodeIsLate`] rather than take its image after `until`.
+    pub async fn make_snapshot(
+        &self,
+        name: String,
+        maker: Maker,
+        until: Option<Instant>,
+    ) -> Result<(), Problem> {
         let (outcome, answer) = oneshot::channel();
-        self.state.lock().keeper.orders.push_back(Order { name, maker, outcome });
+        self.state.lock().keeper.orders.push_back(Order { name, maker, until, outcome });
         self.keeper_wanted.raise();
         match answer.await {
             Ok(outcome) => outcome,
@@ -36,12 +43,13 @@ impl Allocator {
 }
 
 impl Keeper {
-    pub(super) async fn obey(&mut self, Order { name, maker, outcome }: Order) -> Result<()> {
+    pub(super) async fn obey(&mut self, Order { name, maker, until, outcome }: Order) -> Result<()> {
         while !outcome.is_closed() {
             let snapshots = self.tools.snapshots();
             let answer = match snapshots.admit(&name) {
                 Err(_) if snapshots.named(&name).is_some_and(|made| made.maker == maker) => Ok(()),
                 Err(problem) => Err(problem),
+                Ok(_) if until.is_some_and(|until| self.tools.env.now() > until) => Err(Problem::NodeIsLate),
                 Ok(id) => match self.make(id, name.clone(), maker.clone()).await {
                     Err(Error::NoSpace) => Err(Problem::NoSpace),
                     // A held tree has been dropped, or will be at the next try.
