@@ -57,6 +57,7 @@ pub struct Changes {
     pub greatest_cost: u64,
     /// They move a directory, or change links or who may see what: a search can't patch them in.
     pub reshapes: bool,
+    pub visible: crate::search::Visible,
     /// Some program asked for one of them. Otherwise they are chores, which an orphan item on the
     /// disk will have somebody do again.
     pub are_owed: bool,

@@ -135,8 +135,9 @@ impl Mounted {
             }
             node.truncation_known(ino).await?;
         }
-        let has_waited =
-            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
+        let has_waited = ((is_given || set.mode.is_some()) && node.searches_know(ino).await?)
+            | (is_given && node.owner_known(ino).await?)
+            | (is_resized && node.size_known(ino).await?);
         // The kernel takes in the size that we give it, whatever it has heard meanwhile.
         match (has_waited, is_resized) {
             (false, _) => Ok(attr),

@@ -331,8 +331,8 @@ impl Mounted {
             or_again(changed, source.is_in_doubt || target.is_in_doubt),
             misplaced,
         )
-        .await
-        .map(|()| (unanswered, closed))
+        .await?;
+        self.node.searches_know_of_rename(dir, new_dir).await.map(|()| (unanswered, closed))
     }
 
     /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.

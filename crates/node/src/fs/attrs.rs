@@ -200,10 +200,11 @@ impl Node {
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
-        self.set_attr_if(ino, &set, |_, _| Ok(set.clone())).await
+        let attr = self.set_attr_if(ino, &set, |_, _| Ok(set.clone())).await?;
+        self.searches_know(ino).await.map(|_| attr)
     }
 
-    /// The same, for a kernel's request.
+    /// The same, for a kernel's request. [`Node::searches_know`] must follow a change of permissions.
     pub async fn set_attr_as(&self, actor: &Actor, ino: Ino, set: &SetAttr) -> Result<Attr> {
         self.set_attr_if(ino, set, |txn, file| actor.check_setting(txn, file, set)).await
     }

@@ -41,7 +41,14 @@ impl Node {
         for moved in self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await? {
             self.owner_known(moved).await?;
         }
-        Ok(())
+        self.searches_know_of_rename(dir, new_dir).await
+    }
+
+    /// Must follow [`Node::rename_as`].
+    pub async fn searches_know_of_rename(&self, dir: Ino, new_dir: Ino) -> Result<()> {
+        self.searches_know(new_dir).await?;
+        // An exchange moves a file each way.
+        self.searches_know(dir).await.map(drop)
     }
 
     /// `seen` are the directories that its kernel may take to be replaced. Gives those that were moved or replaced.

@@ -276,6 +276,7 @@ impl Node {
             }
             file.store(txn)
         });
-        changing.await
+        changing.await?;
+        if name == ACCESS_ACL { self.searches_know(ino).await.map(drop) } else { Ok(()) }
     }
 }

@@ -174,6 +174,7 @@ impl Ring {
             file.store(txn)
         });
         changing.await?;
+        self.node.searches_know(dir).await?;
         // The change has ended them.
         self.with(|state, at| state.lend_steps(at, dir));
         Ok(Stat::default())

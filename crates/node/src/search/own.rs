@@ -52,6 +52,27 @@ impl Standing {
     }
 }
 
+/// What must still be so once a view is there, for some of our files to be laid over it.
+pub struct Premise {
+    standing: Standing,
+    meanwhile: Meanwhile,
+    /// Sorted.
+    files: Vec<Ino>,
+}
+
+impl Premise {
+    pub fn new(state: &mut State, standing: Standing, files: Vec<Ino>) -> Self {
+        Self { standing, meanwhile: state.items.activity.watch(), files }
+    }
+
+    /// A file that we have changed since may have left a directory, which the view then has in a later place.
+    pub fn holds(&self, state: &State) -> bool {
+        self.standing.holds(state)
+            && !reshapes(state)
+            && !self.meanwhile.may_have_changed(&state.items.activity, &self.files)
+    }
+}
+
 /// What to lay over a view that is yet to be asked for.
 pub enum Overlay {
     /// The view will have all that the search must see.

@@ -17,7 +17,7 @@ use super::covered::Astray;
 use super::found::Found;
 use super::meanwhile::Meanwhile;
 use super::metered::Metered;
-use super::own::{self, Overlay, Standing};
+use super::own::{self, Overlay, Premise};
 use super::paths::{Batch, Inodes};
 use crate::state::State;
 use crate::{Caller, Error, Result};
@@ -183,15 +183,15 @@ async fn resolve(core: &Metered, mut inos: &[Ino], sifter: &Sifter<'_>) -> Resul
         } else {
             core.with(|state| overlay(state, core, inos, sifter))?
         };
-        let Some((inodes, standing)) = overlay else {
+        let Some((inodes, premise)) = overlay else {
             core.own.commit(core).await?;
             is_committed = true;
             continue;
         };
         let mut batch = Batch::new(core, sifter, inodes);
         let resolved = batch.resolve(inos).await;
-        if let Some(standing) = standing
-            && (matches!(resolved, Err(Error::Stale)) || !core.with(|state| standing.holds(state)))
+        if let Some(premise) = premise
+            && (matches!(resolved, Err(Error::Stale)) || !core.with(|state| premise.holds(state)))
         {
             core.own.commit(core).await?;
             is_committed = true;
@@ -224,18 +224,20 @@ async fn resolve(core: &Metered, mut inos: &[Ino], sifter: &Sifter<'_>) -> Resul
 
 /// What to lay over the next view, and what must still hold afterwards. `None` if our changes have to be committed.
 fn overlay(
-    state: &State,
+    state: &mut State,
     core: &Metered,
     inos: &[Ino],
     sifter: &Sifter,
-) -> Result<Option<(Inodes, Option<Standing>)>> {
+) -> Result<Option<(Inodes, Option<Premise>)>> {
     Ok(match core.own.overlay(state)? {
         Overlay::Needless => Some(Default::default()),
-        Overlay::Possible(standing) => own::inodes(&Vec::from_iter(state.items.uncommitted()), inos, sifter)?
-            .map(|inodes| {
-                let standing = (!inodes.is_empty()).then_some(standing);
-                (inodes, standing)
-            }),
+        Overlay::Possible(standing) => {
+            let inodes = own::inodes(&Vec::from_iter(state.items.uncommitted()), inos, sifter)?;
+            inodes.map(|inodes| {
+                let ours = Vec::from_iter(inos.iter().copied().filter(|ino| inodes.contains_key(ino)));
+                (inodes, (!ours.is_empty()).then(|| Premise::new(state, standing, ours)))
+            })
+        }
         Overlay::Impossible => None,
     })
 }

@@ -8,7 +8,8 @@ use shoal_disk::Error::{Lost, Mismatch};
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
-use shoal_format::{Ino, Kind};
+use shoal_format::wire::View;
+use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_tree::Reach;
 
 use super::metered::Metered;
@@ -54,27 +55,50 @@ pub async fn list(core: &Metered, top: Ino, budget: u64) -> Result<Option<Vec<In
 }
 
 async fn read(core: &Metered, top: Ino, budget: usize) -> Result<Option<Vec<Ino>>> {
-    let (mut inos, mut dirs, mut ranges, mut view) = (Vec::new(), vec![top], Vec::new(), None);
+    let (mut inos, mut listing) = (Vec::new(), Listing::of(top));
     while inos.len() <= budget {
-        let next = dirs.drain(dirs.len().saturating_sub(DIRECTORIES_AT_ONCE - ranges.len())..);
-        ranges.extend(next.map(|dir| range::kind(dir, Kind::Entry)));
-        if ranges.is_empty() {
-            return Ok(Some(inos));
-        }
-        ranges.sort_by_key(|keys| keys.start.ino);
-        let (fixed, layers) = core.locate(ranges.clone(), view).await?;
-        view = Some(fixed);
-        let scans = ranges.iter().map(|keys| layers.scan_far(&core.volume, keys.clone(), Reach::SCAN));
-        let scanned = try_join_all(Vec::from_iter(scans)).await?;
-        for (keys, (covered, entries)) in ranges.iter_mut().zip(scanned) {
-            for (_, entry) in entries {
-                let Entry { ino, file_type } = Entry::decode(&entry)?;
-                inos.push(ino);
-                dirs.extend((file_type == FileType::Directory).then_some(ino));
-            }
-            keys.start = covered.end;
-        }
-        ranges.retain(|keys| !keys.is_empty());
+        let Some(entries) = listing.next(core).await? else { return Ok(Some(inos)) };
+        inos.extend(entries.into_iter().map(|(_, ino)| ino));
     }
     Ok(None)
+}
+
+/// Goes through the committed names beneath a directory.
+pub struct Listing {
+    unread: Vec<KeyRange>,
+    /// Fixed by the next read, if there is none.
+    pub view: Option<View>,
+}
+
+impl Listing {
+    pub fn of(top: Ino) -> Self {
+        Self { unread: vec![range::kind(top, Kind::Entry)], view: None }
+    }
+
+    /// Some more names, in order, each with its inode. After an error it stands where it stood.
+    pub async fn next(&mut self, core: &Metered) -> Result<Option<Vec<(Key, Ino)>>> {
+        let first = self.unread.len().saturating_sub(DIRECTORIES_AT_ONCE);
+        let mut ranges = self.unread[first..].to_vec();
+        if ranges.is_empty() {
+            return Ok(None);
+        }
+        // A directory that has moved between two views can be met twice.
+        ranges.sort_by(|a, b| a.start.cmp(&b.start));
+        ranges.dedup_by_key(|keys| keys.start.ino);
+        let (view, layers) = core.locate(ranges.clone(), self.view).await?;
+        self.view = Some(view);
+        let scans = ranges.iter().map(|keys| layers.scan_far(&core.volume, keys.clone(), Reach::SCAN));
+        let scanned = try_join_all(Vec::from_iter(scans)).await?;
+        let (mut names, mut unread) = (Vec::new(), Vec::new());
+        for (keys, (covered, entries)) in ranges.into_iter().zip(scanned) {
+            for (name, entry) in entries {
+                let Entry { ino, file_type } = Entry::decode(&entry)?;
+                names.push((name, ino));
+                unread.extend((file_type == FileType::Directory).then(|| range::kind(ino, Kind::Entry)));
+            }
+            unread.extend(Some(covered.end..keys.end).filter(|rest| !rest.is_empty()));
+        }
+        self.unread.splice(first.., unread);
+        Ok(Some(names))
+    }
 }

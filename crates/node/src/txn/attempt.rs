@@ -7,6 +7,7 @@ use shoal_format::{Extent, Ino, Kind, Timestamp};
 use super::op::Op;
 use super::{Effect, Miss, Step, Stop, Txn};
 use crate::pacing::FREED_COST;
+use crate::search::Bearing;
 use crate::state::{Core, State};
 use crate::{Error, changes};
 
@@ -74,7 +75,9 @@ impl<'a> Txn<'a> {
     fn finish<T>(&mut self, effect: Effect, output: T) -> Step<T> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
+            let bearing = self.bearing()?;
             self.apply(effect)?;
+            self.state.note_bearing(bearing);
         }
         if let Some((ino, from, to)) = self.resized {
             self.state.resized(ino, from, to);
@@ -82,6 +85,20 @@ impl<'a> Txn<'a> {
         self.sequels.drain(..).for_each(|(sequel, ino)| sequel(self.state, ino));
         self.state.meters.operations += 1;
         Ok(output)
+    }
+
+    fn bearing(&self) -> Step<Bearing> {
+        // Chores change nothing that a search goes by, and a repair may meet inodes that make no sense.
+        if self.effect == Effect::Tidies || self.state.is_repairing {
+            return Ok(Bearing::default());
+        }
+        let writes = self.writes.iter().map(|(key, value)| (key, value.as_deref()));
+        let bearing = self.state.bearing_of(writes, self.reshapes)?;
+        if self.op.barrier.is_passed(&bearing.dirs) {
+            Ok(bearing)
+        } else {
+            Miss::Barrier(bearing.dirs).stop()
+        }
     }
 
     fn apply(&mut self, effect: Effect) -> Step<()> {

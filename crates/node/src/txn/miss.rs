@@ -40,6 +40,8 @@ pub enum Miss {
     Quota,
     /// Other nodes may have bytes to merge among these.
     Watchers(Ino, Range<u64>),
+    /// Other nodes may have changes beneath these directories, which must be committed first.
+    Barrier(Vec<Ino>),
 }
 
 pub type Step<T> = std::result::Result<T, Stop>;
@@ -58,7 +60,7 @@ impl Miss {
     pub(super) fn cause(&self, state: &State) -> Cause {
         match self {
             Miss::Lease => Cause::Lease,
-            Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) => Cause::Lock,
+            Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) | Miss::Barrier(_) => Cause::Lock,
             Miss::Items(..) | Miss::Sector(_) | Miss::Chunks(_) => Cause::Read,
             Miss::Space(_) | Miss::Inodes | Miss::Quota => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,

@@ -58,6 +58,7 @@ pub struct Op<'a> {
     fills: u32,
     pub has_asked_watchers: bool,
     pub has_settled_quotas: bool,
+    pub barrier: crate::search::Barrier,
     /// When it was first refused space.
     refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
@@ -101,6 +102,7 @@ enum Wait {
     Told(Untold),
     Quota,
     Watchers(Ino, Range<u64>, OpId),
+    Barrier(Vec<Ino>, OpId),
 }
 
 impl Core {
@@ -239,6 +241,7 @@ impl<'a> Op<'a> {
             fills: 0,
             has_asked_watchers: false,
             has_settled_quotas: false,
+            barrier: Default::default(),
             refused_at: None,
             pins_below: None,
             untold: None,
@@ -325,6 +328,7 @@ impl<'a> Op<'a> {
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
             Miss::Quota => Wait::Quota,
+            Miss::Barrier(dirs) => Wait::Barrier(dirs, id),
             Miss::Pace(until) => Wait::Until(until),
             Miss::Watchers(ino, bytes) => {
                 self.has_asked_watchers = true;
@@ -336,7 +340,8 @@ impl<'a> Op<'a> {
                 Wait::Told(untold)
             }
         };
-        let keeps_locks = matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_));
+        let keeps_locks =
+            matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_) | Wait::Barrier(..));
         state.pin(id, if keeps_locks { used } else { Pins::new() });
         match (wait, self.pages_of) {
             (Wait::Grant(answer), Some(ino)) if !state.lets_truncations_pass(ino) => {
@@ -423,6 +428,7 @@ impl<'a> Op<'a> {
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
             Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
+            Wait::Barrier(dirs, id) => Box::pin(self.barrier.try_to_pass(core, id, dirs)).await,
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);

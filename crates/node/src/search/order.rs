@@ -1,0 +1,293 @@
+//! Keeps commits in the order of the calls, wherever a search could tell the difference.
+//!
+//! A search reads only commits, and puts a hit's path together from several inodes. Locks order the changes to each inode,
+//! but not one node's change to a file and another's to a directory above it. Two rules do that:
+//!
+//! 1. Before a directory gets another place or [`Audience`], other nodes commit what they have changed beneath it.
+//! 2. Such a call returns only once it is committed. So does any other that may hide a file from somebody.
+//!
+//! Neither applies to what has never been committed, since no other node knows of it.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use shoal_format::inode::{FileType, Head, Inode, with_outline};
+use shoal_format::lock::Intent;
+use shoal_format::wire::{Call, Neighbours, Notice, Reply};
+use shoal_format::{Ino, Key, Kind};
+use smallvec::SmallVec;
+
+use super::metered::Metered;
+use super::subtree::Listing;
+use crate::fs::ACCESS_ACL;
+use crate::locks::{OpId, Pins};
+use crate::rings::Shut;
+use crate::state::{Core, State};
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Result};
+
+/// The most directories that are climbed under the node's mutex for one question. Beyond that we assume the worst.
+const MOST_CLIMBED: usize = 256;
+
+/// How a set of changes bears on what other nodes' searches can see.
+#[derive(Default)]
+pub struct Visible {
+    /// The directories that held committed inodes when those were changed. [`Ino::VOLUME`] stands for any.
+    changed_in: BTreeSet<Ino>,
+    /// A committed file has a new parent. So a directory that was never committed may hold what others know of.
+    has_moved: bool,
+    /// The inodes that rule 2 applies to, and the directories that they were moved into.
+    awaited: BTreeSet<Ino>,
+}
+
+/// The same for one transaction.
+#[derive(Default)]
+pub struct Bearing {
+    changed_in: SmallVec<[Ino; 2]>,
+    has_moved: bool,
+    awaited: Vec<Ino>,
+    /// The directories that rule 1 applies to.
+    pub dirs: Vec<Ino>,
+}
+
+/// Who may read a file's tags, or list and enter a directory.
+#[derive(PartialEq)]
+enum Audience<'a> {
+    Everybody,
+    Some { owner: (u32, u32), bits: u16, acl: Option<&'a [u8]> },
+}
+
+impl<'a> Audience<'a> {
+    fn of(inode: &'a Inode) -> Self {
+        let (all, acl) = (if inode.is_dir() { 0o555 } else { 0o444 }, inode.xattrs.get(ACCESS_ACL));
+        match inode.mode & all {
+            // An ACL may be among the attributes that have spilled.
+            bits if bits == all && acl.is_none() && inode.spilled_names == 0 => Self::Everybody,
+            bits => Self::Some { owner: (inode.uid, inode.gid), bits, acl },
+        }
+    }
+
+    fn surely_includes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Everybody, _) => true,
+            (Self::Some { owner, bits, acl: None }, Self::Some { owner: former, bits: had, acl: None }) => {
+                owner == former && had & !bits == 0
+            }
+            _ => self == other,
+        }
+    }
+}
+
+fn permissions(inode: &Inode) -> impl PartialEq {
+    (inode.mode, inode.uid, inode.gid, inode.xattrs.get(ACCESS_ACL))
+}
+
+impl State {
+    /// For a transaction's writes, before they are applied. It goes by their bytes, so that no operation can forget to tell.
+    /// Unless it `reshapes`, it changes no more of a directory than its times and counts.
+    pub fn bearing_of<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a Key, Option<&'a [u8]>)> + Clone,
+        reshapes: bool,
+    ) -> Step<Bearing> {
+        let mut bearing = Bearing::default();
+        for (key, new) in writes.clone().filter(|(key, _)| key.kind == Kind::Inode) {
+            let Ok(Some(old)) = self.items.get(key) else { continue };
+            let is_dir = Head::type_of(&old)? == FileType::Directory;
+            let is_new = || self.items.open.items.get(key).is_some_and(|it| it.before.is_none());
+            let may_hold_old = || is_dir && self.items.uncommitted().any(|it| it.visible.has_moved);
+            if is_dir && !reshapes && new.is_some() || is_new() && !may_hold_old() {
+                continue;
+            }
+            let head = Head::decode(&old)?;
+            if head.nlink == 0 {
+                continue;
+            }
+            bearing.changed_in.push(if head.has_other_names() { Ino::VOLUME } else { head.parent });
+            let Some(new) = new else { continue };
+            let own = writes.clone().filter(|(other, _)| other.ino == key.ino);
+            if reshapes || !with_outline(&old, |old| with_outline(new, |new| old == new))?? {
+                self.compare(&mut bearing, key.ino, [&Inode::decode(&old)?, &Inode::decode(new)?], own)?;
+            }
+        }
+        Ok(bearing)
+    }
+
+    fn compare<'a>(
+        &self,
+        bearing: &mut Bearing,
+        ino: Ino,
+        [old, new]: [&Inode; 2],
+        writes: impl Iterator<Item = (&'a Key, Option<&'a [u8]>)>,
+    ) -> Step<()> {
+        if new.nlink == 0 || !new.is_dir() && new.nlink < old.nlink {
+            return Ok(());
+        }
+        let (mut from, mut to, mut has_other_acl) = (old.parent, new.parent, false);
+        for (key, value) in writes {
+            has_other_acl |= key.kind == Kind::Xattr && *key.rest == *ACCESS_ACL;
+            if key.kind == Kind::Link {
+                *if value.is_some() { &mut to } else { &mut from } = key.as_link()?.0;
+            }
+        }
+        let (before, after) = (Audience::of(old), Audience::of(new));
+        let has_other_audience = has_other_acl || permissions(old) != permissions(new) && before != after;
+        bearing.has_moved |= from != to;
+        if new.is_dir() && (has_other_audience || from != to || old.name != new.name) {
+            bearing.dirs.push(ino);
+            bearing.awaited.extend([ino, to]);
+        } else if has_other_acl || has_other_audience && !after.surely_includes(&before) {
+            bearing.awaited.push(ino);
+        } else if new.nlink == old.nlink && from != to && self.may_be_more_closed(to, from) {
+            bearing.awaited.push(to);
+        }
+        Ok(())
+    }
+
+    /// For a transaction that has been applied.
+    pub fn note_bearing(&mut self, Bearing { changed_in, has_moved, awaited, .. }: Bearing) {
+        if !awaited.is_empty() {
+            self.want_commit();
+        }
+        let visible = &mut self.items.open.visible;
+        visible.changed_in.extend(changed_in);
+        visible.has_moved |= has_moved;
+        visible.awaited.extend(awaited);
+    }
+
+    /// `dir` and those above it. It ends at the root, or with the first that isn't cached.
+    fn ancestry(&self, dir: Ino) -> impl Iterator<Item = (Ino, Option<Inode>)> {
+        let cached = |dir| (dir, self.items.cached_inode(dir).filter(|it| it.nlink > 0));
+        std::iter::successors(Some(cached(dir)), move |(dir, inode)| {
+            inode.as_ref().filter(|_| *dir != Ino::ROOT).map(|inode| cached(inode.parent))
+        })
+    }
+
+    /// Whether somebody who can get into `other` may be unable to get into `dir`.
+    fn may_be_more_closed(&self, dir: Ino, other: Ino) -> bool {
+        let passed = Vec::from_iter(self.ancestry(other).take(MOST_CLIMBED).map(|(dir, _)| dir));
+        for (dir, inode) in self.ancestry(dir).take(MOST_CLIMBED) {
+            if dir == Ino::ROOT || passed.contains(&dir) {
+                return false;
+            } else if inode.is_none_or(|inode| Audience::of(&inode) != Audience::Everybody) {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Whether rule 1 asks us to commit.
+    pub fn may_have_changed_beneath(&mut self, top: Ino) -> bool {
+        let state = &*Shut::new(self);
+        let dirs = state.items.uncommitted().flat_map(|changes| &changes.visible.changed_in);
+        let mut above = dirs.flat_map(|dir| state.ancestry(*dir)).enumerate();
+        above.any(|(climbed, (dir, inode))| {
+            dir == top || inode.is_none() && dir != Ino::ROOT || climbed == MOST_CLIMBED
+        })
+    }
+}
+
+/// How far an operation has come with rule 1.
+#[derive(Default)]
+pub struct Barrier {
+    passed: Vec<Ino>,
+    /// No silent node can commit the removal of a name beneath these.
+    cleared: Vec<Ino>,
+    tries: u32,
+}
+
+impl Barrier {
+    pub fn is_passed(&self, dirs: &[Ino]) -> bool {
+        dirs.iter().all(|dir| self.passed.contains(dir))
+    }
+
+    /// It counts only if `op` has kept its locks throughout. Otherwise another node could make a change after its answer, and
+    /// then see that ours had yet to come. But others may be waiting for those locks, so a slow try lets them go.
+    pub async fn try_to_pass(&mut self, core: &Core, op: OpId, dirs: Vec<Ino>) -> Result<()> {
+        let unpin = || core.with(|state| state.pin(op, Pins::new()));
+        let ask = |dir: &Ino| core.call(Call::Announce(*dir, Notice::Counting));
+        let mut asking = pin!(futures::future::try_join_all(Vec::from_iter(dirs.iter().map(ask))));
+        let (replies, mut is_passed) = match core.env.timeout(self.patience(core), &mut asking).await {
+            Ok(replies) => (replies?, true),
+            Err(_) => {
+                unpin();
+                self.tries += 1;
+                (asking.await?, false)
+            }
+        };
+        for (dir, reply) in dirs.iter().zip(replies) {
+            // That is what the leader says if some node hasn't answered.
+            if matches!(reply, Reply::Kept(Neighbours::ALL)) && !self.cleared.contains(dir) {
+                unpin();
+                lock_names_beneath(core, *dir).await?;
+                self.cleared.push(*dir);
+                is_passed = false;
+            }
+        }
+        self.passed = if is_passed { dirs.clone() } else { Vec::new() };
+        Ok(())
+    }
+
+    fn patience(&self, core: &Core) -> Duration {
+        core.settings.heartbeat * 4u32.pow(self.tries.min(4))
+    }
+}
+
+/// Takes each committed name beneath `top` from any silent node. One that had removed or renamed any of them can then
+/// never commit that. One that had only made or written files there loses nothing.
+///
+/// It ends early once every node has answered after all, or has been closed.
+fn lock_names_beneath(core: &Core, top: Ino) -> BoxFuture<'_, Result<()>> {
+    // Boxed, since it runs operations for an operation.
+    Box::pin(lock_or_outwait(core, top))
+}
+
+async fn lock_or_outwait(core: &Core, top: Ino) -> Result<()> {
+    let core = core.with(|state| state.core.upgrade()).ok_or(Error::Left)?;
+    let locking = async {
+        let (reader, mut listing) = (Metered::new(&core), Listing::of(top));
+        loop {
+            let names = match listing.next(&reader).await {
+                Ok(Some(entries)) => Vec::from_iter(entries.into_iter().map(|(name, _)| name)),
+                Ok(None) => return Ok(()),
+                // Whatever has moved since the last view was not with a silent node.
+                Err(Error::Retry | Error::Disk(shoal_disk::Error::Mismatch(_) | shoal_disk::Error::Lost)) => {
+                    listing.view = None;
+                    core.env.sleep(core.settings.heartbeat).await;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            let lock = |txn: &mut Txn, name: &Key| txn.lock(name.only(), Intent::Read).map(drop);
+            let outcomes = core.in_clusters(&names, |a, b| a.ino == b.ino, Effect::Reads, lock).await;
+            outcomes.into_iter().collect::<Result<()>>()?;
+        }
+    };
+    let asking = async {
+        loop {
+            core.env.sleep(core.settings.lease / 4).await;
+            if !matches!(
+                core.call(Call::Announce(top, Notice::Counting)).await?,
+                Reply::Kept(Neighbours::ALL)
+            ) {
+                return Ok(());
+            }
+        }
+    };
+    futures::future::select(pin!(locking), pin!(asking)).await.factor_first().0
+}
+
+impl Node {
+    /// Returns once every node's searches go by the permissions that this file has been given here, or by what has been
+    /// moved into this directory. Says whether that took any waiting.
+    pub async fn searches_know(&self, ino: Ino) -> Result<bool> {
+        let target = self.core.with(|state| {
+            let is_awaited = state.items.uncommitted().map(|it| it.visible.awaited.contains(&ino));
+            (state.commits.counts().1 + 1..).zip(is_awaited).filter(|(_, is)| *is).last()
+        });
+        let Some((target, _)) = target else { return Ok(false) };
+        self.core.wait(|state| (state.commits.counts().1 >= target).then_some(true)).await
+    }
+}
