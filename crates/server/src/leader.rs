@@ -295,6 +295,7 @@ impl Leader {
             allocator: allocator.clone(),
             members: members.clone(),
             holds: Default::default(),
+            pausing: Default::default(),
         });
         let accountant = Arc::new(Accountant {
             env: env.clone(),

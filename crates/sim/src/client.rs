@@ -54,7 +54,16 @@ impl Client {
         let outcome = op.perform(&self.node).await;
         tracing::debug!("{op:?} gives {outcome:?}");
         self.judge.rule(|model| model.end(pending.1, outcome.as_ref()));
-        outcome
+        let known = match (&op, &outcome) {
+            (Op::Rename { from, to, .. }, Ok(_)) => self.node.searches_know_of_rename(from.0, to.0).await,
+            (Op::Permit { ino, .. }, Ok(_)) => self.node.searches_know(*ino).await.map(drop),
+            _ => return outcome,
+        };
+        self.judge.rule(|model| match &known {
+            Ok(()) => model.binds_searches(pending.1),
+            Err(error) => model.failed(self.id, error),
+        });
+        known.and(outcome)
     }
 
     pub fn close(&self, ino: Ino) {

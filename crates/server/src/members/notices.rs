@@ -224,6 +224,9 @@ impl Posted {
                 self.awaited.is_empty().then(is_heeded)
             });
             match members.env.timeout(members.settings.heartbeat, all_noted).await {
+                Ok(_) if self.notice.asks_for_commit() && self.lapsed.is_empty() => {
+                    return Reply::Kept(Neighbours::default());
+                }
                 Ok(_) if self.notice.is_for_all() => {
                     // Nothing is known of a kernel whose node hasn't answered.
                     let kept = *self.answers.kept.lock();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use shoal_env::{Env, Instant};
 use shoal_format::record::Record;
-use shoal_format::snapshot::{Maker, Problem, Request, Series, Snapshot, Snapshots, Step};
+use shoal_format::snapshot::{Maker, Problem, Request, Series, Snapshots, Step};
 use shoal_format::wire::{Notice, Reply};
 use shoal_format::{Settings, SnapshotId};
 use tracing::{info, warn};

@@ -76,7 +76,7 @@ impl Snapshotter {
             let began = self.env.now();
             holds.next_due = began + MOST_INTERVAL;
             let name = format!("temporary-{:016x}", self.env.random());
-            self.allocator.make_snapshot(name, Maker::TEMPORARY).await?;
+            self.allocator.make_snapshot(name, Maker::TEMPORARY, None).await?;
             holds.next_due = began + (10 * (self.env.now() - began)).clamp(LEAST_INTERVAL, MOST_INTERVAL);
         }
         let newest = self.temporary().pop().filter(|newest| Some(newest.commit) > after);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use shoal_format::key::range;
 use shoal_format::lock::RunRef;
 use shoal_format::record::Run;
-use shoal_format::{CommitNo, Ino, KeyRange, Kind};
+use shoal_format::{CommitNo, Ino, KeyRange};
 
 /// Tables are not joined beyond this many ranges, which keeps each join to a few milliseconds.
 const MAX_TABLE: usize = 32 << 10;

@@ -68,6 +68,7 @@ struct Change {
     op: Op,
     new: Ino,
     by: NodeId,
+    began: Moment,
     done: Moment,
     who: Incarnation,
     commit: Option<u64>,
@@ -209,7 +210,7 @@ impl Model {
             }
         };
         if op.is_change() {
-            self.change(by, &op, got)?;
+            self.change(by, began, &op, got)?;
         } else {
             let is_right = op.is_right(&answers, got);
             ensure!(is_right, "{op:?} gave {got:?}; expected {answers:?} or {errors:?}");
@@ -287,7 +288,7 @@ impl Model {
         Ok(())
     }
 
-    fn change(&mut self, by: NodeId, op: &Op, got: &Answer) -> Verdict {
+    fn change(&mut self, by: NodeId, began: Moment, op: &Op, got: &Answer) -> Verdict {
         let (refusals, who) = (self.tree.refusals(op), self.nodes[by.0].who);
         ensure!(refusals.is_empty(), "{op:?} succeeded; expected {refusals:?}");
         ensure!(!self.closed.contains(&who), "{op:?} succeeded after incarnation {who} was closed");
@@ -303,9 +304,18 @@ impl Model {
             ensure!(expected == Some(*facts), "{op:?} gave {facts:?}; expected {expected:?}");
         }
         if !touched.is_empty() {
-            touched.into_iter().for_each(|ino| self.add_version(ino));
+            touched.into_iter().for_each(|ino| self.add_version(ino, began));
             let done = self.now();
-            self.history.push(Change { op: op.clone(), new, by, done, who, commit: None, fate: Fate::Open });
+            self.history.push(Change {
+                op: op.clone(),
+                new,
+                by,
+                began,
+                done,
+                who,
+                commit: None,
+                fate: Fate::Open,
+            });
         }
         self.look_again();
         Ok(())

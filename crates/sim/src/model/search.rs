@@ -4,6 +4,9 @@
 //! bound to see: one that was synced, or made by its own node, before it began. Each condition
 //! may be judged by another of those versions. It must give a file that matches whichever they are,
 //! and may give none that can't.
+//!
+//! But a path keeps the order of the calls: it has no directory in a place that it got only after a name further down was gone.
+//! And a search is bound to see a directory's move, or a loss of rights, once that call has returned.
 
 use std::collections::BTreeSet;
 
@@ -15,12 +18,15 @@ use super::{Fate, Model, Moment, NodeId, Place, Verdict, ensure};
 const READ: u16 = 4;
 /// A directory must be both listed and searched.
 const ENTER: u16 = 5;
+const NEVER: Moment = Moment(u64::MAX);
 
 /// All that a search cares about in a file, as one change left it.
 #[derive(Debug)]
 pub struct Version {
     change: usize,
     names: BTreeSet<Place>,
+    /// When the call began that last changed those.
+    moved: Moment,
     tags: Vec<Tag>,
     kind: FileType,
     mode: u16,
@@ -36,10 +42,13 @@ struct Searcher<'a> {
 
 impl Model {
     /// For the change that is about to be added to the history.
-    pub(super) fn add_version(&mut self, ino: Ino) {
+    pub(super) fn add_version(&mut self, ino: Ino, began: Moment) {
         let (file, change) = (&self.tree.files[&ino], self.history.len());
         let (names, tags) = (file.names.clone(), file.tags().collect());
-        self.versions.entry(ino).or_default().push(Version {
+        let versions = self.versions.entry(ino).or_default();
+        let moved = versions.last().map(|last| if last.names == names { last.moved } else { began });
+        versions.push(Version {
+            moved: moved.unwrap_or_default(),
             change,
             names,
             tags,
@@ -47,6 +56,21 @@ impl Model {
             mode: file.mode,
             uid: file.uid,
         });
+    }
+
+    /// The rename or `chmod` that was called at `began` has done all its waiting.
+    pub fn binds_searches(&mut self, began: Moment) -> Verdict {
+        let Some(change) = self.history.iter().rposition(|it| it.began == began) else { return Ok(()) };
+        let binds = |versions: &Vec<Version>| {
+            let at = versions.partition_point(|version| version.change < change);
+            let Some([old, new]) = versions.get(at.wrapping_sub(1)..=at) else { return false };
+            let is_moved = new.kind == FileType::Directory && !new.names.is_empty() && new.names != old.names;
+            new.change == change
+                && matches!(self.history[versions[0].change].fate, Fate::DurableSince(since) if since < began)
+                && (is_moved || !new.names.is_empty() && old.mode & !new.mode & READ != 0)
+        };
+        let (by, done) = (self.history[change].by, self.history[change].done);
+        if self.versions.values().any(binds) { self.synced(by, Moment(done.0 + 1)) } else { Ok(()) }
     }
 
     /// Judges the hits so far. Unless they are `complete`, only up to the last of them.
@@ -95,6 +119,15 @@ impl Searcher<'_> {
         visible
     }
 
+    /// When a name that the file has in `version` was taken away for good.
+    fn end_of(&self, ino: Ino, version: &Version, name: &Place) -> Moment {
+        let (all, history) = (self.model.versions[&ino].iter().rev(), &self.model.history);
+        let later = all
+            .take_while(|it| it.change > version.change)
+            .filter(|it| history[it.change].fate != Fate::Lost);
+        later.take_while(|it| !it.names.contains(name)).last().map_or(NEVER, |it| history[it.change].done)
+    }
+
     fn permits(&self, version: &Version, wanted: u16) -> bool {
         let uid = self.query.caller.uid;
         uid == 0 || (version.mode >> if uid == version.uid { 6 } else { 0 }) & wanted == wanted
@@ -124,18 +157,19 @@ impl Searcher<'_> {
         let versions = self.versions(ino);
         Self::may_be(true, &self.query.filter, &versions)
             && versions.iter().flatten().any(|version| self.is_candidate(version))
-            && self.may_reach(ino, READ, path, self.query.under, &mut BTreeSet::new())
+            && self.may_reach(ino, READ, path, self.query.under, NEVER, &mut BTreeSet::new())
     }
 
     /// Whether some versions of it and the directories above let the caller get to it, by `path` and
-    /// through `via` if those are given.
+    /// through `via` if those are given. The rest of the path lasted `until` then.
     fn may_reach(
         &self,
         ino: Ino,
         wanted: u16,
         path: Option<&str>,
         via: Option<Ino>,
-        tried: &mut BTreeSet<(Ino, Option<Ino>)>,
+        until: Moment,
+        tried: &mut BTreeSet<(Ino, Option<Ino>, Moment)>,
     ) -> bool {
         if ino == Ino::ROOT || ino == self.query.top {
             let is_open = |version: &&Version| wanted == ENTER && self.permits(version, ENTER);
@@ -147,12 +181,15 @@ impl Searcher<'_> {
         let (above, last) = path.map(|path| path.rsplit_once('/').unwrap_or(("", path))).unzip();
         let versions =
             self.versions(ino).into_iter().flatten().filter(|version| self.permits(version, wanted));
-        let names = versions.flat_map(|version| &version.names);
-        let dirs: BTreeSet<Ino> =
-            names.filter(|(_, name)| last.is_none_or(|last| last == name)).map(|(dir, _)| *dir).collect();
-        dirs.into_iter().any(|dir| {
+        let names =
+            versions.filter(|it| it.moved < until).flat_map(|it| it.names.iter().map(move |name| (it, name)));
+        let names = names.filter(|(_, (_, name))| last.is_none_or(|last| last == name));
+        let dirs =
+            BTreeSet::from_iter(names.map(|(it, name)| (name.0, until.min(self.end_of(ino, it, name)))));
+        dirs.into_iter().any(|(dir, until)| {
             let via = via.filter(|via| *via != dir);
-            (path.is_some() || tried.insert((dir, via))) && self.may_reach(dir, ENTER, above, via, tried)
+            (path.is_some() || tried.insert((dir, via, until)))
+                && self.may_reach(dir, ENTER, above, via, until, tried)
         })
     }
 
@@ -161,11 +198,11 @@ impl Searcher<'_> {
         !Self::may_be(false, filter, &versions)
             && (filter.is_anchored() || versions.iter().all(|v| v.is_some_and(|v| self.is_candidate(v))))
             && (caller.uid == 0 && *top == Ino::ROOT && under.is_none()
-                || self.must_reach(ino, READ, *under, &[]))
+                || self.must_reach(ino, READ, *under, NEVER, &[]))
     }
 
     /// Whether the caller can get to it, through `via` if given, whichever versions it sees.
-    fn must_reach(&self, ino: Ino, wanted: u16, via: Option<Ino>, below: &[Ino]) -> bool {
+    fn must_reach(&self, ino: Ino, wanted: u16, via: Option<Ino>, until: Moment, below: &[Ino]) -> bool {
         if ino == Ino::ROOT || ino == self.query.top {
             let is_open = |version: &Version| wanted == ENTER && self.permits(version, ENTER);
             return ino == self.query.top
@@ -173,9 +210,13 @@ impl Searcher<'_> {
                 && (ino == Ino::ROOT || self.versions(ino).into_iter().all(|v| v.is_some_and(is_open)));
         }
         let way = [below, &[ino]].concat();
-        let leads_there = |(dir, _): &Place| self.must_reach(*dir, ENTER, via.filter(|via| via != dir), &way);
-        let is_open =
-            |version: &Version| self.permits(version, wanted) && version.names.iter().any(leads_there);
+        let is_open = |version: &Version| {
+            let leads_there = |name @ (dir, _): &Place| {
+                let until = until.min(self.end_of(ino, version, name));
+                self.must_reach(*dir, ENTER, via.filter(|via| via != dir), until, &way)
+            };
+            version.moved > until || self.permits(version, wanted) && version.names.iter().any(leads_there)
+        };
         !below.contains(&ino) && self.versions(ino).into_iter().all(|v| v.is_some_and(is_open))
     }
 }

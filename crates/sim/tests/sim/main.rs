@@ -31,6 +31,7 @@ mod leases;
 mod listings;
 mod locks;
 mod old_files;
+mod order;
 mod outages;
 mod own_changes;
 mod owners;
