@@ -162,9 +162,8 @@ impl Posted {
             // Whatever its clock, it will know that it was away, and look at its open files by itself.
             let is_spared = !self.notice.is_for_all() && is_past(|lease| lease.saturating_mul(2));
             if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
-                roster.outboxes.get(&holder).inspect(|outbox| {
-                    outbox.send(&ToNode::Notice(self.ticket, self.notice.in_protocol(outbox.protocol())))
-                });
+                let protocol = roster.outboxes.get(&holder).map_or(0, |outbox| outbox.protocol());
+                roster.send(holder, &ToNode::Notice(self.ticket, self.notice.in_protocol(protocol)));
             }
             let lingers = || {
                 matches!(self.notice, Notice::Size(_) | Notice::Lost)

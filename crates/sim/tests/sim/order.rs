@@ -49,7 +49,7 @@ fn random_moves_of_files_and_their_ancestors_give_no_path_that_never_was() {
 fn a_move_costs_a_silent_node_its_work_only_if_that_took_a_name_from_beneath_it() {
     for takes_name in [false, true] {
         play(0..4, small(), async |cluster, [mover, silent, _]| {
-            let [desk, job, out, cast] = set_up(&mover).await;
+            let [desk, _, out, cast] = set_up(&mover).await;
             let kept = mover.create(desk, "kept", FileType::Directory).await.unwrap();
             silent.write(cast, 0, "unsynced".into()).await.unwrap();
             silent.create(out, "new", FileType::Regular).await.unwrap();

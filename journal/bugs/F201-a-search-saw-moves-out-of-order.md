@@ -1,0 +1,11 @@
+# F201: a search saw two nodes' moves out of order
+
+**How we knew.** An independent test of searches found it. One node moved a synced file out of `desk/job/out` to `desk/results`, and another then moved `job` away. A search of `desk` missed the file, with no fault. The other way round, it gave a user a path that never was, with its tags.
+
+**The cause.** A view is a prefix of the commits. Locks order the changes to one inode, but a path is made of several, and the two moves shared no lock. Separately, the slow way of a search laid a node's own unsynced file over a view that came after that file had been moved.
+
+**The fix.** [Two rules](../decisions/commits-in-the-order-of-calls.md) in `node/search/order.rs`. And the slow way now checks, as the quick one did, that the files which it laid over haven't changed since.
+
+**Tests.** The trials `search-misses-a-file-that-never-left`, `search-gives-a-path-that-never-was` and `search-crosses-its-own-nodes-rename`; `sim/order.rs`. The simulation's model had let a path be made of any unsynced versions. It now knows the order of the calls.
+
+**The cost.** See the decision.
