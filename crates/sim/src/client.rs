@@ -54,16 +54,20 @@ impl Client {
         let outcome = op.perform(&self.node).await;
         tracing::debug!("{op:?} gives {outcome:?}");
         self.judge.rule(|model| model.end(pending.1, outcome.as_ref()));
-        let known = match (&op, &outcome) {
-            (Op::Rename { from, to, .. }, Ok(_)) => self.node.searches_know_of_rename(from.0, to.0).await,
-            (Op::Permit { ino, .. }, Ok(_)) => self.node.searches_know(*ino).await.map(drop),
-            _ => return outcome,
-        };
-        self.judge.rule(|model| match &known {
-            Ok(()) => model.binds_searches(pending.1),
-            Err(error) => model.failed(self.id, error),
-        });
-        known.and(outcome)
+        outcome
+    }
+
+    /// [`Client::call`] returns as a change takes effect. This also waits until searches know of it, as a program's call does.
+    pub async fn call_in_full(&self, op: Op) -> Result<()> {
+        let began = self.judge.model.lock().now();
+        self.call(op.clone()).await?;
+        match op {
+            Op::Rename { from, to, .. } => self.node.searches_know_of_rename(from.0, to.0).await?,
+            Op::Permit { ino, .. } => drop(self.node.searches_know(ino).await?),
+            _ => return Ok(()),
+        }
+        self.judge.rule(|model| model.binds_searches(began));
+        Ok(())
     }
 
     pub fn close(&self, ino: Ino) {

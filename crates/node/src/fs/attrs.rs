@@ -200,8 +200,13 @@ impl Node {
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
-        let attr = self.set_attr_if(ino, &set, |_, _| Ok(set.clone())).await?;
+        let attr = self.set_attr_here(ino, &set).await?;
         self.searches_know(ino).await.map(|_| attr)
+    }
+
+    /// The same, without waiting until [other nodes' searches know](Node::searches_know).
+    pub async fn set_attr_here(&self, ino: Ino, set: &SetAttr) -> Result<Attr> {
+        self.set_attr_if(ino, set, |_, _| Ok(set.clone())).await
     }
 
     /// The same, for a kernel's request. [`Node::searches_know`] must follow a change of permissions.

@@ -237,7 +237,7 @@ impl Op {
             &Op::Punch { ino, offset, len } => node.punch_hole(ino, offset, len).await.map(done),
             &Op::Permit { ino, mode, uid } => {
                 let set = SetAttr { mode: Some(mode), uid: Some(uid), ..SetAttr::default() };
-                node.set_attr_as(Actor::ROOT, ino, &set).await.map(facts)
+                node.set_attr_here(ino, &set).await.map(facts)
             }
             Op::SetXattr { ino, name, value, existing } => {
                 node.set_xattr(*ino, name.as_bytes(), &value.0, *existing).await.map(done)

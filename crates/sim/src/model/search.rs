@@ -58,9 +58,11 @@ impl Model {
         });
     }
 
-    /// The rename or `chmod` that was called at `began` has done all its waiting.
+    /// The rename or `chmod` that was called just after `began` has done all its waiting.
     pub fn binds_searches(&mut self, began: Moment) -> Verdict {
-        let Some(change) = self.history.iter().rposition(|it| it.began == began) else { return Ok(()) };
+        let Some(change) = self.history.iter().rposition(|it| it.began.0 == began.0 + 1) else {
+            return Ok(());
+        };
         let binds = |versions: &Vec<Version>| {
             let at = versions.partition_point(|version| version.change < change);
             let Some([old, new]) = versions.get(at.wrapping_sub(1)..=at) else { return false };

@@ -8,7 +8,7 @@ use super::*;
 
 async fn rename(node: &Client, name: &str, from: Ino, to: Ino) -> bool {
     let [from, to] = [from, to].map(|dir| (dir, name.into()));
-    node.call(Op::Rename { from, to, how: Rename::Replace }).await.is_ok()
+    node.call_in_full(Op::Rename { from, to, how: Rename::Replace }).await.is_ok()
 }
 
 async fn paths(node: &Client, top: Ino, uid: u32) -> Vec<String> {
@@ -49,8 +49,12 @@ fn random_moves_of_files_and_their_ancestors_give_no_path_that_never_was() {
 fn a_move_costs_a_silent_node_its_work_only_if_that_took_a_name_from_beneath_it() {
     for takes_name in [false, true] {
         play(0..4, small(), async |cluster, [mover, silent, _]| {
-            let [desk, _, out, cast] = set_up(&mover).await;
+            let [desk, job, out, cast] = set_up(&mover).await;
             let kept = mover.create(desk, "kept", FileType::Directory).await.unwrap();
+            // Having come by its path, it knows that the move hides nothing, and needn't commit it.
+            for dir in [desk, job] {
+                silent.call(Op::Glance(dir)).await.unwrap();
+            }
             silent.write(cast, 0, "unsynced".into()).await.unwrap();
             silent.create(out, "new", FileType::Regular).await.unwrap();
             assert!(!takes_name || rename(&silent, "cast", out, kept).await);
@@ -71,7 +75,7 @@ fn what_a_call_has_hidden_is_hidden_on_every_node_once_it_returns() {
         play(0..2, small(), async |_, [owner, other]| {
             let [desk, job, out, cast] = set_up(&owner).await;
             assert_eq!(paths(&other, desk, 7).await, ["job/out/cast"]);
-            let close = async |ino| owner.call(Op::Permit { ino, mode: 0o700, uid: 0 }).await.is_ok();
+            let close = async |ino| owner.call_in_full(Op::Permit { ino, mode: 0o700, uid: 0 }).await.is_ok();
             let new = owner.create(desk, "new", FileType::Directory).await.unwrap();
             assert!(match way {
                 0 => close(job).await,

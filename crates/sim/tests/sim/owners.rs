@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use shoal_env::Mark;
-use shoal_node::{OuterCache, Revocation};
+use shoal_node::{New, OuterCache, Revocation};
 use shoal_sim::model::Op;
 
 use super::*;
@@ -86,13 +86,17 @@ fn a_node_that_does_not_answer_may_have_any_file() {
 #[test]
 fn the_library_moves_or_removes_a_directory_only_once_other_kernels_have_followed() {
     play(0..4, small(), async |_, [mover, watcher]| {
-        let (dir, kernel) =
-            (mover.create(Ino::ROOT, "old", FileType::Directory).await.unwrap(), Kernel::default());
+        let (dir, kernel) = (
+            mover.node.create(Ino::ROOT, b"old", New::directory(0o755)).await.unwrap().ino,
+            Kernel::default(),
+        );
         watcher.node.attach_cache(kernel.clone());
         watcher.node.find(dir).await.unwrap();
         mover.node.rename(Ino::ROOT, b"old", Ino::ROOT, b"new", shoal_node::Rename::Replace).await.unwrap();
         assert!(kernel.has_looked_at(dir));
         mover.node.rmdir(Ino::ROOT, b"new").await.unwrap();
         assert!(kernel.has_looked_at(dir));
+        // The model has seen none of these calls.
+        mover.sync().await.unwrap();
     });
 }

@@ -114,7 +114,15 @@ fn a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another() {
         let moved = directory(&one, Ino::ROOT, "moved").await;
         create(&one, directory(&one, moved, "inner").await, 0..1200).await.unwrap();
         one.sync().await.unwrap();
-        one.rename(Ino::ROOT, b"moved", dir, b"moved", Rename::NoReplace).await.unwrap();
+        one.rename_as(
+            [shoal_node::Actor::ROOT; 2],
+            (Ino::ROOT, b"moved"),
+            (dir, b"moved"),
+            Rename::NoReplace,
+            &[],
+        )
+        .await
+        .unwrap();
         one.sync().await.unwrap();
         cluster.process(Machine::Node(0)).strike(Blow::Kill);
         let du = async || other.du(dir, Caller::ROOT).await.unwrap()[&0];
