@@ -4,10 +4,14 @@
 
 **How it showed.** A mount got `SIGTERM` and stood still for about a lease. A seek to the end of a file of 9,000 bytes gave the size by which the warden marks files.
 
-**Cause.** A warden that is dismissed makes open files endless as it ends. From its dismissal on, the node counted as having had no warden, and so trusted the kernel's sizes.
+**Cause.** A seek reads the kernel's size whenever its caller runs after our answer. Neither the warden nor a node that leaves waited for that before making files endless, and a paused node could send an answer afterwards.
+Also, a node that had dismissed its warden counted as having none, and trusted the kernel's sizes while the warden made them endless.
 
-**Fix.** `Warden::lapses` says from then on that files may be endless. Appends and locks from the end go by the same answer.
+**Fix.** A seeker is treated as a setter is: it is listed for the warden, which sends its answer if the node was about to, and makes it run first (`fuse/setters.rs`, `fuse/hurry.rs`). A node that leaves does the same, and answers no more seeks.
+After a dismissal `Warden::lapses` says that files may be endless. Appends and locks from the end go by that too.
 
 **Test.** The trial `seek-gives-an-endless-size`.
 
-**Cost.** None known.
+**Cost.** Three more system calls in the node for each seek to the end. A starved seeker outside the node's process namespace still can't be waited for.
+
+**Wrong guesses.** Mending `Warden::lapses` alone left the trial failing within 3 s.

@@ -1,4 +1,5 @@
 //! Gets setters' answers out of the warden's way. Taken in later, one would undo the size that the warden gives.
+//! Likewise for a seek to the end, which would return that size.
 //!
 //! One that the node hasn't sent yet is sent by the warden (`outbox`). One that is sent can't be taken back, so its
 //! caller is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
@@ -10,7 +11,7 @@ use std::time::Duration;
 use shoal_env::{Instant, RealHost};
 
 use crate::callers;
-use crate::setters::Setter;
+use crate::open_files::OpenFiles;
 
 /// Ours, so that a caller can never keep us from taking its priority away again.
 const HIGHEST: u32 = 99;
@@ -18,9 +19,10 @@ const LENT: u32 = 98;
 const RESET_ON_FORK: u64 = libc::SCHED_FLAG_RESET_ON_FORK as u64;
 
 /// Returns once none of these answers can be taken in any more, or after `patience`. Gives the threads that have yet to run.
-pub fn hurry(setters: &[Setter], patience: Duration) -> Vec<u32> {
+pub fn hurry(open_files: &OpenFiles, patience: Duration) -> Vec<u32> {
     let until = RealHost::now() + patience;
-    let starved = make_all_run(setters.iter().map(|it| it.thread), patience);
+    let setters = open_files.setters();
+    let starved = make_all_run(setters.iter().map(|it| it.thread).chain(open_files.seekers()), patience);
     // We can neither hurry nor watch one from outside our process namespace.
     if setters.iter().any(|setter| setter.thread == 0) {
         std::thread::sleep(until - RealHost::now());

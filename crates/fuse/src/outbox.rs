@@ -1,4 +1,4 @@
-//! A copy of the setter's answer that the node is about to send, which the warden sends if the node doesn't in time.
+//! A copy of the setter's or seeker's answer that the node is about to send, which the warden sends if the node doesn't in time.
 //!
 //! A node can be paused just before it sends one, and once it is back that answer would undo the warden's size. The kernel
 //! takes only the first answer to a request, and never uses its number again. So the warden's copy makes the node's harmless.
@@ -11,7 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use fuser::{FileHandle, FopenFlags};
 use rustix::fs::{OFlags, fcntl_setfl};
-use shoal_env::Instant;
+use shoal_env::{Instant, RealHost};
 use shoal_format::Timestamp;
 use shoal_node::Attr;
 
@@ -50,10 +50,27 @@ impl Outbox {
         Ok(Self { reader, writer })
     }
 
+    /// False if the lease has lapsed, and the answer must not be sent.
+    pub fn put_unless(
+        &self,
+        is_late: impl Fn() -> bool,
+        request: u64,
+        (shape, attr): (Shape, &Attr),
+        block_size: u32,
+    ) -> bool {
+        let now = RealHost::now();
+        if is_late() {
+            return false;
+        }
+        self.put(request, shape, attr, block_size, now);
+        // The warden may have looked here already.
+        !(is_late() && self.take_back())
+    }
+
     /// `attr` is a regular file's, and was still true at `true_at`. The copy has no timeouts.
     ///
     /// In the pipe are that time, the size's place in the answer, and the answer as `linux/fuse.h` lays it out.
-    pub fn put(&self, request: u64, shape: Shape, attr: &Attr, block_size: u32, true_at: Instant) {
+    fn put(&self, request: u64, shape: Shape, attr: &Attr, block_size: u32, true_at: Instant) {
         let (before, after) = match shape {
             Shape::Attributes => (longs(&[0; 2]), vec![]),
             Shape::Entry => (longs(&[attr.ino.0, 0, 0, 0, 0]), vec![]),

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use fuser::{FileHandle, Request};
 use parking_lot::Mutex;
-use shoal_env::RealHost;
 use shoal_format::Ino;
 use shoal_node::Attr;
 use shoal_ring::BEST_IO_SIZE;
@@ -85,6 +84,8 @@ pub struct Setters {
     /// A thread is in [`Self::strike_off_unseen`]. It changes only while `files` is locked.
     is_striking: AtomicBool,
     is_closed: AtomicBool,
+    /// The node is leaving, and about to make files endless itself.
+    is_leaving: AtomicBool,
 }
 
 /// Lasts from before the attributes for an answer are read until it is sent.
@@ -137,16 +138,9 @@ impl Turn {
         let is_late = || self.lapses.is_none() || lapses() != self.lapses;
         let (outbox, mark) =
             (&self.setters.outbox, (setter.thread == 0).then(|| Mark::after(file.last_mark)));
-        if is_listed {
-            let now = RealHost::now();
-            if is_late() {
-                return Some(reply);
-            }
-            outbox.put(setter.request, shape, attr, mark.map_or(BEST_IO_SIZE, |mark| mark.0), now);
-            // The warden may have looked there already.
-            if is_late() && outbox.take_back() {
-                return Some(reply);
-            }
+        let block_size = mark.map_or(BEST_IO_SIZE, |mark| mark.0);
+        if is_listed && !outbox.put_unless(is_late, setter.request, (shape, attr), block_size) {
+            return Some(reply);
         }
         (file.on_its_way, file.last_mark) = (Some(Answer { setter, proof, mark }), mark);
         // Under the mutex, since until this is sent the caller sleeps, and would seem to be done.
@@ -171,6 +165,7 @@ impl Setters {
     pub fn new(open_files: Arc<OpenFiles>, entrance: Arc<Entrance>) -> io::Result<Self> {
         Ok(Self {
             files: Mutex::default(),
+            is_leaving: false.into(),
             open_files,
             entrance,
             outbox: Outbox::new()?,
@@ -258,7 +253,34 @@ impl Setters {
 
     /// The same, for a node that is leaving, and so can see no mark. [`Self::close`] has seen those that matter.
     pub fn wait_for_all(&self, inos: Vec<Ino>) {
+        let files = self.files.lock();
+        self.is_leaving.store(true, Ordering::SeqCst);
+        drop(files);
         inos.into_iter().filter(|ino| !self.is_marked(*ino)).for_each(|ino| self.wait_for(ino));
+        let mut starved = self.open_files.seekers();
+        while !starved.is_empty() {
+            starved = crate::hurry::make_all_run(starved, Duration::from_secs(1));
+        }
+    }
+
+    /// Has `send` answer a seek, unless it `is_late`. No file is then made endless before the seeker has run.
+    pub fn answer_seek(
+        &self,
+        (thread, request): (u32, u64),
+        attr: &Attr,
+        is_late: impl Fn() -> bool,
+        send: impl FnOnce(),
+    ) -> shoal_node::Result<()> {
+        let _one_copy = self.files.lock();
+        if self.is_leaving.load(Ordering::SeqCst) {
+            return Err(shoal_node::Error::Left);
+        } else if !self.open_files.list_seeker(attr.ino, thread) {
+            send();
+        } else if self.outbox.put_unless(is_late, request, (Shape::Attributes, attr), BEST_IO_SIZE) {
+            send();
+            self.outbox.take_back();
+        }
+        Ok(())
     }
 
     /// Sees the marks of open files while that is still possible. No setter that would need one may begin from now on. It blocks.

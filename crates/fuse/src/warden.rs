@@ -517,7 +517,7 @@ pub fn run_last() -> io::Result<()> {
     let inodes = open_files.inodes().into_iter().map(Inode::File).chain(connections.twins());
     sweep_for_good(&connections, &inodes.map(|inode| (inode, i64::MAX as u64)).collect());
     send_copy(&outbox, &connection, Instant::default());
-    let mut starved = hurry(&open_files.setters(), PATIENCE);
+    let mut starved = hurry(&open_files, PATIENCE);
     while !starved.is_empty() {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
@@ -541,7 +541,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
-        hurry(&open_files.setters(), patience)
+        hurry(&open_files, patience)
     };
     let mut voucher = Voucher::new(keys, open_files.clone(), port)?;
     let appenders = Appenders::as_told();

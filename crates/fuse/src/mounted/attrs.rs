@@ -3,7 +3,7 @@
 //! A directory or special file may still be in use after another node has deleted it, and then answers
 //! from its remains (`known`).
 
-use fuser::FileHandle;
+use fuser::{FileHandle, ReplyAttr};
 use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_format::inode::ACCESS_ACL;
@@ -41,10 +41,27 @@ impl Mounted {
         self.or_remains(found, ino, &SetAttr::default(), Ok)
     }
 
-    /// The same, for `lseek`, which goes by the kernel's size and not by our answer. The kernel disregards that if anything
+    pub async fn answer_seek(&self, asker: Asker, request: u64, ino: Ino, reply: ReplyAttr) {
+        let mut reply = Some(reply);
+        while reply.is_some() {
+            let answered = self.get_size(asker, ino).await.and_then(|(attr, lapses, _seek, _clearing)| {
+                let is_late = || self.warden.lapses() != Some(lapses);
+                let send = || reply.take().into_iter().for_each(|reply| self.attr(reply, &attr));
+                self.revoker.setters.answer_seek((asker.thread, request), &attr, is_late, send)
+            });
+            if let Err(error) = answered
+                && let Some(reply) = reply.take()
+            {
+                reply.error(crate::convert::errno(&error));
+            }
+        }
+    }
+
+    /// Gives the attributes, and the warden's lapses, for `lseek`.
+    /// That goes by the kernel's size and not by our answer. The kernel disregards that if anything
     /// about the file has changed meanwhile. So unless it can have no other size, it is first seen to take the true one in.
     /// The [`Seek`] must be kept until the answer has been sent.
-    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek, Option<Clearing>)> {
+    async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, u64, Seek, Option<Clearing>)> {
         let _request = self.under_lock(ino);
         // The warden's lapses, from before the size was seen to be in.
         let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
@@ -73,7 +90,7 @@ impl Mounted {
                 shown.size == attr.size && kept.as_ref().is_none_or(|(size, _)| *size == attr.size);
             if is_current && self.warden.lapses() == Some(lapses) && seek.may_answer(attr.size) {
                 kept.into_iter().for_each(|(_, lock)| seek.keep(lock));
-                return Ok((attr, seek, clearing));
+                return Ok((attr, lapses, seek, clearing));
             }
             seen = None;
         }

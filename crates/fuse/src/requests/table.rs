@@ -132,17 +132,14 @@ impl Filesystem for Requests {
             let may_pass = self.mounted.rings.is_reopening(asker);
             return if may_pass { blank::send_attr(reply, file) } else { reply.error(Errno::EPERM) };
         }
-        answer!(self, reply, asker, |fs| match by {
-            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await
-                .map(|(attr, seek, clearing)| ((attr, clearing), Some(seek), None)),
-            None => {
-                let (shown, inside) = fs.through_gate(asker, ino(file), || fs.show_attr(asker, ino(file))).await;
-                Ok((shown?, None, inside))
-            }
-        }, |((attr, _clearing), seek, _inside)| match seek {
-            Some(_) => fs.attr(reply, &attr),
-            None => fs.lend_attr(reply, asker.thread, &attr),
-        });
+        if by.is_some() {
+            let (fs, RequestId(id)) = (self.mounted.clone(), request.request_id());
+            return self.run(async move { fs.answer_seek(asker, id, ino(file), reply).await });
+        }
+        answer!(self, reply, asker, |fs| {
+            let (shown, inside) = fs.through_gate(asker, ino(file), || fs.show_attr(asker, ino(file))).await;
+            Ok((shown?, inside))
+        }, |((attr, _clearing), _inside)| fs.lend_attr(reply, asker.thread, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
