@@ -44,11 +44,12 @@ impl Held {
     }
 
     /// [`Node::write_back`], except that it returns as soon as the lease closes. Its place is from [`crate::pages::Lent::queue_write`].
+    /// It `is_copy` if the node itself has put these bytes into the twin.
     pub async fn write_back(
         self: &Arc<Self>,
         node: &Node,
         (ino, offset): (Ino, u64),
-        data: Bytes,
+        (data, is_copy): (Bytes, bool),
         (before, making): (Option<oneshot::Receiver<()>>, oneshot::Sender<()>),
     ) -> Result<()> {
         let accepted = node.accept_write_back(ino).inspect_err(|why| self.losses.note(why))?;
@@ -57,6 +58,9 @@ impl Held {
             OptionFuture::from(earlier).await;
             OptionFuture::from(before).await;
             let _making = making;
+            if is_copy {
+                writer.note_copied(ino, offset..offset + data.len() as u64);
+            }
             writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))
         };
         let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {

@@ -104,7 +104,12 @@ impl Mounted {
             if is_changed {
                 self.node.env().mark(Mark::LateBytesMerged);
                 self.held
-                    .write_back(&self.node, (lent.ino, bytes.start), data.clone(), lent.queue_write())
+                    .write_back(
+                        &self.node,
+                        (lent.ino, bytes.start),
+                        (data.clone(), false),
+                        lent.queue_write(),
+                    )
                     .await?;
             }
             late.iter().for_each(|late| _ = late.note_merged());
@@ -121,7 +126,8 @@ impl Mounted {
             return Err(Error::Retry);
         }
         let holding = self.pins.written((ino, &twin), offset, &data, is_write_back);
-        let writing = self.held.write_back(&self.node, (ino, offset), data, lent.queue_write());
+        let writing =
+            self.held.write_back(&self.node, (ino, offset), (data, !is_write_back), lent.queue_write());
         join(writing, holding).await.0
     }
 

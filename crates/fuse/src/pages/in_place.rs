@@ -3,6 +3,8 @@
 //! If it would touch a page that the twin has, it is made in pieces (`node/fs/in_place.rs`). Such a page is changed by a
 //! write to the twin, which comes back to us and is made in the file. So each byte changes once in the page, and a
 //! store that follows can't be undone. Only whole pages that lose all their contents are dropped.
+//!
+//! A `write` must be atomic. So the file gets all of it first, and the twin's pages follow (`node/locks/promises/uncopied.rs`).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -69,35 +71,22 @@ impl Changing<'_> {
         })
     }
 
-    /// Changes these bytes, which lie within the file. `in_file` changes some that the twin lacks, and `part` gives what some are to be.
-    async fn in_pieces<T, F: Future<Output = Result<T>>>(
-        &self,
-        mut bytes: Range<u64>,
-        part: impl Fn(&Range<u64>) -> Bytes,
-        in_file: impl Fn(Range<u64>) -> F,
-    ) -> Result<()> {
+    /// These bytes lie within the file.
+    async fn zero(&self, mut bytes: Range<u64>) -> Result<()> {
         while !bytes.is_empty() {
             let given = self.held.first_given(bytes.clone()).unwrap_or(bytes.end..bytes.end);
             if given.start == bytes.start {
-                self.put_in_twin(given.start, part(&given)).await?;
+                self.put_in_twin(given.start, zeros(&given)).await?;
                 bytes.start = given.end;
                 continue;
             }
-            match in_file(bytes.start..given.start).await {
+            match self.held.node.punch_hole(self.ino, bytes.start, given.start - bytes.start).await {
                 // A fault has come in between.
                 Err(Error::Mapped) => {}
                 changed => bytes.start = changed.map(|_| given.start)?,
             }
         }
         Ok(())
-    }
-
-    /// The same, with these bytes.
-    async fn overwrite(&self, offset: u64, data: Bytes) -> Result<()> {
-        let part = |it: &Range<u64>| data.slice((it.start - offset) as usize..(it.end - offset) as usize);
-        let in_file =
-            |it: Range<u64>| self.held.node.write_once(self.ino, Place::At(it.start), part(&it), false);
-        self.in_pieces(offset..offset + data.len() as u64, part, in_file).await
     }
 
     /// What the twin has of the last page of a file of this size, beyond its end.
@@ -201,15 +190,17 @@ impl Changing<'_> {
                 return self.grow((offset, data), write).await;
             }
         };
-        // A write of nothing makes the checks, and clears the set-ID bits.
-        node.write_once(ino, Place::At(0), Bytes::new(), drop_privileges).await?;
-        let (mut beyond, mut is_tail_kept) = (data.clone(), false);
-        self.overwrite(offset, beyond.split_to((size - offset).min(data.len() as u64) as usize)).await?;
-        if !beyond.is_empty() {
-            let write = || node.write_once(ino, Place::At(size), beyond.clone(), drop_privileges);
-            is_tail_kept = self.grow((size, &beyond), write).await?.is_some_and(|it| it.is_tail_kept);
+        let beyond = data.get((size - offset) as usize..).unwrap_or_default();
+        let write = || node.write_once(ino, Place::BeneathTwin(offset), data.clone(), drop_privileges);
+        let written =
+            if beyond.is_empty() { write().await? } else { self.grow((size, beyond), write).await? };
+        while let Some((offset, part)) = self.held.next_to_copy() {
+            // The write is made all the same. Pages that can't be given it are dropped.
+            if self.put_in_twin(offset, part).await.is_err() {
+                break;
+            }
         }
-        Ok(Some(Written { offset, is_tail_kept }))
+        Ok(written)
     }
 
     async fn punch(&self, bytes: Range<u64>, extend: bool, drop_privileges: bool) -> Result<()> {
@@ -217,12 +208,11 @@ impl Changing<'_> {
         node.punch_step(ino, 0..0, false, drop_privileges).await?;
         let first = bytes.start.next_multiple_of(page_size()).min(bytes.end);
         let whole = first..(bytes.end / page_size() * page_size()).max(first);
-        let in_file = |it: Range<u64>| node.punch_hole(ino, it.start, it.end - it.start);
         for edge in [bytes.start..whole.start, whole.end..bytes.end] {
-            self.in_pieces(edge.start..edge.end.min(size), zeros, in_file).await?;
+            self.zero(edge.start..edge.end.min(size)).await?;
         }
         self.clear(whole.clone()).await;
-        in_file(whole).await?;
+        node.punch_hole(ino, whole.start, whole.end - whole.start).await?;
         if extend && bytes.end > size { self.extend(bytes.end, drop_privileges).await } else { Ok(()) }
     }
 

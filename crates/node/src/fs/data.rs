@@ -11,8 +11,9 @@ use shoal_format::wire::Call;
 
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, streak};
-use crate::locks::{BusyPages, PageUse, Side};
+use crate::locks::{BusyPages, PageUse, Side, Uncopied};
 use crate::orphans::Trimmer;
+use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Attr, Error, Node, Result, Use};
 
@@ -23,6 +24,8 @@ const COPY_STEP: u64 = 256 << 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Place {
     At(u64),
+    /// The same, whatever pages the twin has within the file. Only for a [`super::InPlace`], which then copies the bytes there.
+    BeneathTwin(u64),
     End,
     /// The same, unless the file would then be longer than this.
     EndWithin(u64),
@@ -34,7 +37,7 @@ impl Place {
     /// Where `len` bytes go in a file of this `size`, if anywhere.
     pub fn offset(self, size: u64, len: usize) -> Result<Option<u64>> {
         match self {
-            Place::At(offset) => Ok(Some(offset)),
+            Place::At(offset) | Place::BeneathTwin(offset) => Ok(Some(offset)),
             Place::EndWithin(limit) if size + len as u64 > limit => Err(Error::FileTooLarge),
             Place::End | Place::EndWithin(_) => Ok(Some(size)),
             Place::Guessed(offset) => Ok((offset == size).then_some(size)),
@@ -190,7 +193,13 @@ impl Node {
                 && txn.state.promises.has_pages(ino, Side::Visible);
             let bytes = offset..offset.saturating_add(data.len() as u64);
             self.before_overwriting(txn, ino, bytes.clone())?;
-            self.check_unmapped(txn, ino, bytes)?;
+            if matches!(place, Place::BeneathTwin(_)) {
+                let within = data.slice(..file.size.min(bytes.end).saturating_sub(offset) as usize);
+                txn.state.promises.pages.uncopied.insert(ino, Uncopied::new(offset, within));
+                txn.afterwards(State::begin_copying, ino);
+            } else {
+                self.check_unmapped(txn, ino, bytes)?;
+            }
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(ino);
             Ok(Some(Written { offset, is_tail_kept }))
@@ -307,7 +316,10 @@ impl Node {
             }
             file.touch_contents(txn)?;
             txn.filled = Some((ino, offset / SECTOR..end.div_ceil(SECTOR)));
-            let data = data.slice(..(end - offset) as usize);
+            let mut data = data.slice(..(end - offset) as usize);
+            if let Some(write) = txn.state.promises.pages.uncopied.get(&ino) {
+                data = write.lay_over(offset, &data);
+            }
             if txn.state.must_use_first_sector(ino) {
                 file.write_outside_inode(txn, offset, &data)
             } else {

@@ -1,11 +1,12 @@
 //! Our own changes to a file whose twin has pages.
 //!
 //! Only the mount changes those, so a change that would touch one fails with [`Error::Mapped`]. The mount then makes it
-//! in pieces, in the twin or in the file, within an [`InPlace`]. Meanwhile the lock stays here, the twin's pages aren't
+//! in both, within an [`InPlace`]. Meanwhile the lock stays here, the twin's pages aren't
 //! revoked, and nothing reads the file but its faults.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
 use shoal_format::lock::Intent;
@@ -54,6 +55,11 @@ impl Node {
         }
     }
 
+    /// These bytes have come back from a write to the twin, after all earlier write-backs.
+    pub fn note_copied(&self, ino: Ino, bytes: Range<u64>) {
+        self.core.with(|state| state.promises.note_copied(ino, &bytes));
+    }
+
     /// Whatever would refuse the change, or make it wait for long, does so here.
     pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
         let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
@@ -92,6 +98,18 @@ impl InPlace {
     /// The first stretch of `bytes` whose pages the twin may have.
     pub fn first_given(&self, bytes: Range<u64>) -> Option<Range<u64>> {
         self.node.core.with(|state| state.promises.first_given(self.ino, &bytes))
+    }
+
+    /// The next part of a write to [`super::Place::BeneathTwin`] that must be put into the twin.
+    pub fn next_to_copy(&self) -> Option<(u64, Bytes)> {
+        self.node.core.with(|State { promises, .. }| {
+            promises
+                .pages
+                .uncopied
+                .get(&self.ino)
+                .filter(|_| promises.has_pages(self.ino, Side::Twin))?
+                .first_left()
+        })
     }
 
     /// Whether the file still has the size that it began with.
@@ -140,6 +158,7 @@ impl InPlace {
 
 impl Drop for InPlace {
     fn drop(&mut self) {
+        self.node.core.with(|state| state.promises.pages.uncopied.remove(&self.ino));
         self.spare(None);
     }
 }

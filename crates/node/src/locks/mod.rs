@@ -48,7 +48,9 @@ pub use self::owners::Owners;
 pub use self::passing::Origin;
 use self::pending::PendingRecalls;
 pub use self::programs::{Programs, Using};
-pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation, Side, Spared};
+pub use self::promises::{
+    BusyPages, Cached, OuterCache, PageUse, Promises, Revocation, Side, Spared, Uncopied,
+};
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
 pub use self::untold::{Onlookers, Untold};

@@ -10,6 +10,7 @@ mod pages;
 mod parts;
 mod revoking;
 mod twins;
+mod uncopied;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -25,6 +26,7 @@ use self::pages::Pages;
 pub use self::pages::{BusyPages, PageUse, Side};
 pub use self::revoking::Revocation;
 pub use self::twins::Spared;
+pub use self::uncopied::Uncopied;
 use crate::state::State;
 
 /// It lasts until it is revoked.

@@ -21,7 +21,7 @@ use shoal_env::Lane;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Outdated, Promise, Promises, Spared, Stage};
+use super::{Outdated, Promise, Promises, Spared, Stage, Uncopied};
 use crate::state::{Core, Ending, State};
 use crate::{Error, Node, Result};
 
@@ -76,6 +76,7 @@ pub struct Pages {
     /// How many of each file's handles could map it for writing, and whether its twin has had pages since the first.
     writable: BTreeMap<Ino, (u32, bool)>,
     pub spared: BTreeMap<Ino, Spared>,
+    pub uncopied: BTreeMap<Ino, Uncopied>,
     /// Includes each file whose pages may be dirty and are being revoked.
     pub(super) draining: BTreeSet<Ino>,
     uses: BTreeMap<Ino, Vec<PageUse>>,

@@ -52,7 +52,15 @@ impl Promises {
         }
     }
 
+    /// The twin has these bytes as the file has them.
+    pub fn note_copied(&mut self, ino: Ino, bytes: &Range<u64>) {
+        if let Some(write) = self.pages.uncopied.get_mut(&ino).filter(|_| !bytes.is_empty()) {
+            write.left.remove(bytes.clone());
+        }
+    }
+
     pub(super) fn note_given(&mut self, ino: Ino, bytes: &Range<u64>) {
+        self.note_copied(ino, bytes);
         if let Some(promise) = self.made.get_mut(&key_of(ino, Side::Twin)).filter(|_| !bytes.is_empty()) {
             promise.given.insert(bytes.clone());
         }
