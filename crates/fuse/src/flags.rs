@@ -4,9 +4,10 @@ use rustix::fs::IFlags;
 use rustix::ioctl::opcode;
 use rustix::thread::CapabilitySet;
 use shoal_format::Ino;
-use shoal_node::{Error, Node, Result};
+use shoal_node::{Error, Result};
 
 use crate::credentials::Thread;
+use crate::mounted::Mounted;
 use crate::owners::Asker;
 
 /// `struct fsxattr`: flags, a hint, a count of extents, a project, another hint, and padding.
@@ -23,7 +24,7 @@ pub fn is_ours(command: u32) -> bool {
 
 /// Gives the `room` bytes that the call copies out.
 pub async fn answer(
-    node: &Node,
+    mounted: &Mounted,
     asker: Asker,
     ino: Ino,
     command: u32,
@@ -36,7 +37,7 @@ pub async fn answer(
         packet.resize(len, 0);
         packet
     };
-    let is_set = node.is_immutable(ino).await?;
+    let is_set = mounted.node.is_immutable(ino).await?;
     if matches!(command, SET | SET_EXTENDED) {
         // The number of the older call says `long`, but its argument is an `int`.
         let given = if command == SET { given.get(..4).unwrap_or(given) } else { given };
@@ -47,7 +48,8 @@ pub async fn answer(
             if !capabilities.map_or(asker.uid == 0, |it| it.contains(CapabilitySet::LINUX_IMMUTABLE)) {
                 return Err(Error::NotPermitted);
             }
-            node.set_immutable(ino, !is_set).await?;
+            mounted.node.set_immutable(ino, !is_set).await?;
+            mounted.commit_if_due().await?;
         }
     }
     Ok(packet(is_set, room as usize))

@@ -412,7 +412,7 @@ impl Filesystem for Requests {
             return reply.error(Errno::ENOTTY);
         };
         let (asker, packet) = (Asker::of(request), packet.to_vec());
-        answer!(self, reply,
+        change!(self, reply,
             |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, (fs.device(), ino(top)), command, &packet).await,
             |packet| reply.ioctl(0, &packet));
     }

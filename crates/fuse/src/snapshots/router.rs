@@ -122,7 +122,7 @@ impl Filesystem for Router {
             self.control(request, ino(top), handle, command, packet.to_vec(), reply);
         } else if crate::flags::is_ours(command) {
             let (asker, packet) = (Asker::of(request), packet.to_vec());
-            answer!(self, request, reply, |fs| crate::flags::answer(&fs.mounted.node, asker, ino(top), command, &packet, room).await,
+            answer!(self, request, reply, |fs| crate::flags::answer(&fs.mounted, asker, ino(top), command, &packet, room).await,
                 |packet| reply.ioctl(0, &packet));
         } else {
             self.live.ioctl(request, top, handle, flags, command, packet, room, reply);
