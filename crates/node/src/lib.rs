@@ -57,7 +57,7 @@ pub use crate::error::{Error, Result};
 pub use crate::fs::{
     Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions,
     Place, Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
-    WriteBack, Written,
+    WriteBack, Writer, Written,
 };
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};

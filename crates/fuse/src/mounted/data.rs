@@ -98,13 +98,13 @@ impl Mounted {
         flags: i32,
     ) -> Result<()> {
         let _request = self.under_lock(ino);
-        let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let writer = asker.actor(Vec::new()).as_writer(how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
         let (end, lapses) = (offset + data.len() as u64, self.warden.lapses());
         if flags & libc::O_APPEND != 0 {
             self.revoker.open_files.note_appender(ino, asker.thread);
         }
         self.pins.settle(ino, EVERYTHING).await;
-        self.write_as_meant(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;
+        self.write_as_meant(asker, ino, offset, flags & libc::O_APPEND != 0, data, writer).await?;
         self.size_known(ino).await?;
         // `O_SYNC` includes this bit.
         if flags & libc::O_DSYNC != 0 {
@@ -181,8 +181,8 @@ impl Mounted {
         let _request = self.under_lock(to.0);
         self.collect(from.0, from.1..from.1.saturating_add(len)).await;
         self.pins.settle(to.0, EVERYTHING).await;
-        let drop_privileges = !self.keeps_privileges(asker, to.0);
-        let write = |copied, data| self.write_once(to.0, Place::At(to.1 + copied), data, drop_privileges);
+        let writer = asker.actor(Vec::new()).as_writer(!self.keeps_privileges(asker, to.0));
+        let write = |copied, data| self.write_once(to.0, Place::At(to.1 + copied), data, writer);
         let copied = self.node.copy_by(from.0, from.1, len, write).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
@@ -204,13 +204,13 @@ impl Mounted {
         by: FileHandle,
     ) -> Result<Option<Resizer>> {
         let _request = self.under_lock(ino);
-        let drop_privileges = !self.keeps_privileges(asker, ino);
+        let writer = asker.actor(Vec::new()).as_writer(!self.keeps_privileges(asker, ino));
         let (end, extends) = (offset.saturating_add(len), !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE));
         let is_zeroing =
             how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
         self.pins.settle(ino, EVERYTHING).await;
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            self.make_room(ino, offset, len, extends && !is_zeroing, drop_privileges).await?;
+            self.make_room(ino, offset, len, extends && !is_zeroing, writer).await?;
         }
         self.size_known(ino).await?;
         let mut resizer = None;
@@ -218,7 +218,7 @@ impl Mounted {
             Box::pin(self.node.before_punching(ino, offset..end)).await?;
             // The kernel zeroes its pages again once it has the answer. No other node may see the hole, and fill it, before that.
             resizer = Box::pin(self.keep_size(asker.thread, ino)).await.map(|(_, resizer)| resizer);
-            self.punch(ino, offset..end, extends, drop_privileges).await?;
+            self.punch(ino, offset..end, extends, writer).await?;
             if extends {
                 Box::pin(self.size_known(ino)).await?;
             }

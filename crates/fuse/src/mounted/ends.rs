@@ -15,7 +15,7 @@ use futures::channel::oneshot;
 use futures::future::select;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Node, Place, Result, Side, Written};
+use shoal_node::{Attr, Error, Node, Place, Result, Side, Writer, Written};
 
 use super::Mounted;
 use crate::former_ends::UnderLock;
@@ -338,13 +338,13 @@ impl Mounted {
         offset: u64,
         appends: bool,
         data: Bytes,
-        drop_privileges: bool,
+        writer: Writer,
     ) -> Result<()> {
         let node = &self.node;
         // The kernel's idea of where the file ends may be another node's append behind. If we found
         // that out only with the lock in hand, we might lose the lock while we asked the caller.
         let (is_elsewhere, may_be_end) = (node.is_end_elsewhere(ino), self.kept_sizes.may_be(ino, offset));
-        let write = |place| self.write_once(ino, place, data.clone(), drop_privileges);
+        let write = |place| self.write_once(ino, place, data.clone(), writer);
         let at_once = match (appends || may_be_end, is_elsewhere) {
             (false, _) => write(Place::At(offset)).await?,
             (true, false) => write(Place::Guessed(offset)).await?,

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
-use shoal_node::{Attr, Change, Error, InPlace, Node, Place, Reader, Result, Side, Written};
+use shoal_node::{Attr, Change, Error, InPlace, Node, Place, Reader, Result, Side, Writer, Written};
 
 use super::EVERYTHING;
 use super::pinned::{Host, Late, Obstacle, OwnRead};
@@ -125,8 +125,8 @@ impl Changing<'_> {
         }
     }
 
-    async fn extend(&self, end: u64, drop_privileges: bool) -> Result<()> {
-        let extend = || self.held.node.extend(self.ino, end, drop_privileges);
+    async fn extend(&self, end: u64, writer: Writer) -> Result<()> {
+        let extend = || self.held.node.extend(self.ino, end, writer);
         if end > self.held.size { self.grow((end, &[]), extend).await } else { extend().await }
     }
 
@@ -180,18 +180,18 @@ impl Changing<'_> {
         }
     }
 
-    async fn write(&self, place: Place, data: &Bytes, drop_privileges: bool) -> Result<Option<Written>> {
+    async fn write(&self, place: Place, data: &Bytes, writer: Writer) -> Result<Option<Written>> {
         let (node, ino, size) = (&self.held.node, self.ino, self.held.size);
         let offset = match place {
             Place::At(offset) if offset < size => offset,
             _ => {
                 let Some(offset) = place.offset(size, data.len())? else { return Ok(None) };
-                let write = || node.write_once(ino, place, data.clone(), drop_privileges);
+                let write = || node.write_once(ino, place, data.clone(), writer);
                 return self.grow((offset, data), write).await;
             }
         };
         let beyond = data.get((size - offset) as usize..).unwrap_or_default();
-        let write = || node.write_once(ino, Place::BeneathTwin(offset), data.clone(), drop_privileges);
+        let write = || node.write_once(ino, Place::BeneathTwin(offset), data.clone(), writer);
         let written =
             if beyond.is_empty() { write().await? } else { self.grow((size, beyond), write).await? };
         while let Some((offset, part)) = self.held.next_to_copy() {
@@ -203,9 +203,9 @@ impl Changing<'_> {
         Ok(written)
     }
 
-    async fn punch(&self, bytes: Range<u64>, extend: bool, drop_privileges: bool) -> Result<()> {
+    async fn punch(&self, bytes: Range<u64>, extend: bool, writer: Writer) -> Result<()> {
         let (node, ino, size) = (&self.held.node, self.ino, self.held.size);
-        node.punch_step(ino, 0..0, false, drop_privileges).await?;
+        node.punch_step(ino, 0..0, false, writer).await?;
         let first = bytes.start.next_multiple_of(page_size()).min(bytes.end);
         let whole = first..(bytes.end / page_size() * page_size()).max(first);
         for edge in [bytes.start..whole.start, whole.end..bytes.end] {
@@ -213,7 +213,7 @@ impl Changing<'_> {
         }
         self.clear(whole.clone()).await;
         node.punch_hole(ino, whole.start, whole.end - whole.start).await?;
-        if extend && bytes.end > size { self.extend(bytes.end, drop_privileges).await } else { Ok(()) }
+        if extend && bytes.end > size { self.extend(bytes.end, writer).await } else { Ok(()) }
     }
 
     async fn truncate<F: Future<Output = Result<Attr>>>(
@@ -256,10 +256,10 @@ impl Mounted {
         ino: Ino,
         place: Place,
         data: Bytes,
-        drop_privileges: bool,
+        writer: Writer,
     ) -> Result<Option<Written>> {
-        let (written, data) = (self.node.write_once(ino, place, data.clone(), drop_privileges).await, &data);
-        let in_place = |it: Changing<'a>| async move { it.write(place, data, drop_privileges).await };
+        let (written, data) = (self.node.write_once(ino, place, data.clone(), writer).await, &data);
+        let in_place = |it: Changing<'a>| async move { it.write(place, data, writer).await };
         self.or_in_place(written, (ino, Change::Write(data.len() as u64)), in_place).await
     }
 
@@ -269,13 +269,13 @@ impl Mounted {
         ino: Ino,
         bytes: Range<u64>,
         extend: bool,
-        drop_privileges: bool,
+        writer: Writer,
     ) -> Result<()> {
         let mut next = Some(bytes.start);
         while let Some(from) = next {
-            let stepped = self.node.punch_step(ino, from..bytes.end, extend, drop_privileges).await;
+            let stepped = self.node.punch_step(ino, from..bytes.end, extend, writer).await;
             let in_place = |it: Changing<'a>| async move {
-                it.punch(from..bytes.end, extend, drop_privileges).await.map(|()| None)
+                it.punch(from..bytes.end, extend, writer).await.map(|()| None)
             };
             next = self.or_in_place(stepped, (ino, Change::Other), in_place).await?;
         }
@@ -289,10 +289,10 @@ impl Mounted {
         offset: u64,
         len: u64,
         extend: bool,
-        drop_privileges: bool,
+        writer: Writer,
     ) -> Result<()> {
-        let allocated = self.node.allocate(ino, offset, len, extend, drop_privileges).await;
-        let in_place = |it: Changing<'a>| async move { it.extend(offset + len, drop_privileges).await };
+        let allocated = self.node.allocate(ino, offset, len, extend, writer).await;
+        let in_place = |it: Changing<'a>| async move { it.extend(offset + len, writer).await };
         self.or_in_place(allocated, (ino, Change::Other), in_place).await
     }
 

@@ -44,6 +44,38 @@ pub struct Actor {
 
 type Reader = fn(&Actor) -> Credentials;
 
+/// What a change to a file's contents does to its set-ID bits. `true` stands for a writer in its group who may not keep them.
+#[derive(Clone, Copy)]
+pub struct Writer {
+    drops_privileges: bool,
+    /// As for [`Actor::new`].
+    ids: (u32, u32, u32),
+    reader: Option<Reader>,
+}
+
+impl From<bool> for Writer {
+    fn from(drops_privileges: bool) -> Self {
+        Actor::ROOT.as_writer(drops_privileges)
+    }
+}
+
+impl Writer {
+    /// If the group may not run the file, only a stranger to that group clears its bit.
+    pub(super) fn clear_set_id(self, file: &mut File) {
+        let is_stranger = || {
+            let actor = Actor::new(self.ids, Vec::new(), self.reader);
+            let Credentials { groups, powers } = actor.credentials();
+            !(actor.gid == file.gid
+                || groups.iter().flatten().any(|it| *it == file.gid)
+                || powers.fsetid && actor.maps(1, file.gid))
+        };
+        if self.drops_privileges {
+            let loses_group = runs_as_group(file.mode) || file.mode & SET_GID != 0 && is_stranger();
+            file.mode &= !(SET_UID | if loses_group { SET_GID } else { 0 });
+        }
+    }
+}
+
 /// What a request doesn't say of its caller.
 #[derive(Debug, Clone)]
 pub struct Credentials {
@@ -119,6 +151,10 @@ impl Actor {
 
     pub const fn new((uid, gid, thread): (u32, u32, u32), told: Vec<Told>, reader: Option<Reader>) -> Self {
         Self { uid, gid, thread, reader, credentials: OnceLock::new(), told, asks_for_set_gid: Some(false) }
+    }
+
+    pub fn as_writer(&self, drops_privileges: bool) -> Writer {
+        Writer { drops_privileges, ids: (self.uid, self.gid, self.thread), reader: self.reader }
     }
 
     pub fn credentials(&self) -> &Credentials {

@@ -127,10 +127,6 @@ impl File {
             Ok(file)
         }
     }
-
-    pub fn drop_privileges(&mut self) {
-        self.mode &= !(SET_UID | if self.mode & GROUP_EXECUTE != 0 { SET_GID } else { 0 });
-    }
 }
 
 impl State {
@@ -206,17 +202,18 @@ impl Node {
 
     /// The same, without waiting until [other nodes' searches know](Node::searches_know).
     pub async fn set_attr_here(&self, ino: Ino, set: &SetAttr) -> Result<Attr> {
-        self.set_attr_if(ino, set, |_, _| Ok(set.clone())).await
+        self.set_attr_if(Actor::ROOT, ino, set, |_, _| Ok(set.clone())).await
     }
 
     /// The same, for a kernel's request. [`Node::searches_know`] must follow a change of permissions.
     pub async fn set_attr_as(&self, actor: &Actor, ino: Ino, set: &SetAttr) -> Result<Attr> {
-        self.set_attr_if(ino, set, |txn, file| actor.check_setting(txn, file, set)).await
+        self.set_attr_if(actor, ino, set, |txn, file| actor.check_setting(txn, file, set)).await
     }
 
     /// `judge` gives what is to be done for `set`.
     async fn set_attr_if(
         &self,
+        actor: &Actor,
         ino: Ino,
         set: &SetAttr,
         judge: impl Fn(&Txn, &File) -> Step<SetAttr>,
@@ -232,9 +229,7 @@ impl Node {
                 file.mtime = now;
             }
             let is_chown = (set.uid.is_some() || set.gid.is_some()) && !file.is_dir();
-            if set.drop_privileges && !file.is_dir() || is_chown {
-                file.drop_privileges();
-            }
+            actor.as_writer(set.drop_privileges && !file.is_dir() || is_chown).clear_set_id(file);
             if set.size.is_some() || is_chown {
                 file.put_xattr(txn, b"security.capability", None)?;
             }

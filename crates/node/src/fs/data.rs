@@ -10,7 +10,7 @@ use shoal_format::lock::Intent;
 use shoal_format::wire::Call;
 
 use super::contents::{WRITE_STEP, end_of};
-use super::{File, streak};
+use super::{File, Writer, streak};
 use crate::locks::{BusyPages, PageUse, Side, Uncopied};
 use crate::orphans::Trimmer;
 use crate::state::State;
@@ -178,16 +178,14 @@ impl Node {
         ino: Ino,
         place: Place,
         data: Bytes,
-        drop_privileges: bool,
+        writer: impl Into<Writer> + Copy,
     ) -> Result<Option<Written>> {
         let (began, mut has_waited, mut is_append) = (self.core.env.now(), false, false);
         let writing = self.change_data(ino, Effect::Adds, |txn, file| {
             let Some(offset) = place.offset(file.size, data.len())? else { return Ok(None) };
             (has_waited, is_append) = (txn.has_waited_for_lock(), offset == file.size);
             txn.touched_by = (file.mode & 0o6000 == 0).then_some((ino, crate::locks::ANY_WRITER));
-            if drop_privileges {
-                file.drop_privileges();
-            }
+            writer.into().clear_set_id(file);
             let is_tail_kept = !file.size.is_multiple_of(SECTOR)
                 && offset.saturating_add(data.len() as u64) > file.size
                 && txn.state.promises.has_pages(ino, Side::Visible);
@@ -398,13 +396,11 @@ impl Node {
         ino: Ino,
         bytes: Range<u64>,
         extend: bool,
-        drop_privileges: bool,
+        writer: impl Into<Writer> + Copy,
     ) -> Result<Option<u64>> {
         let end = end_of(bytes.end, 0)?;
         let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
-            if drop_privileges {
-                file.drop_privileges();
-            }
+            writer.into().clear_set_id(file);
             self.check_unmapped(txn, ino, bytes.start..end.min(file.size))?;
             let next = file.punch(txn, bytes.clone())?;
             if extend && next.is_none() && end > file.size {
@@ -425,7 +421,7 @@ impl Node {
         offset: u64,
         len: u64,
         extend: bool,
-        drop_privileges: bool,
+        writer: impl Into<Writer> + Copy,
     ) -> Result<()> {
         let end = end_of(offset, len)?;
         let needed = len.saturating_sub(self.stat(ino).await?.bytes_used);
@@ -444,15 +440,13 @@ impl Node {
                 return Err(Error::NoSpace);
             }
         }
-        self.extend(ino, if extend { end } else { 0 }, drop_privileges).await
+        self.extend(ino, if extend { end } else { 0 }, writer).await
     }
 
     /// Makes a file so long at least. That counts as a change even if it is already.
-    pub async fn extend(&self, ino: Ino, end: u64, drop_privileges: bool) -> Result<()> {
+    pub async fn extend(&self, ino: Ino, end: u64, writer: impl Into<Writer> + Copy) -> Result<()> {
         self.change_data(ino, Effect::Adds, |txn, file| {
-            if drop_privileges {
-                file.drop_privileges();
-            }
+            writer.into().clear_set_id(file);
             if end > file.size { file.resize(txn, end) } else { Ok(()) }
         })
         .await

@@ -32,7 +32,7 @@ mod sweeps;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller, DEFAULT_ACL};
-pub use self::actor::{Actor, Credentials, Permissions, Powers, Told};
+pub use self::actor::{Actor, Credentials, Permissions, Powers, Told, Writer};
 pub use self::ahead::ReadAhead;
 pub use self::ancestors::Whereabouts;
 pub use self::attrs::{Attr, SET_GID, SetAttr, SetTime, Usage};
