@@ -3,9 +3,10 @@
 //! A sync through any descriptor vouches for the whole mount, and we can't tell whose store it was. So each descriptor
 //! that was open fails its next sync, and so does the next `syncfs`. One that is opened later fails only if no other has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
 #[derive(Default)]
@@ -16,6 +17,8 @@ struct Table {
     /// That of the latest handle.
     serial: u64,
     last: Option<Loss>,
+    /// The files that may have had a pinned page dropped unwatched, and whether they are still open or mapped.
+    out_of_sight: BTreeMap<Ino, bool>,
 }
 
 struct Loss {
@@ -44,7 +47,7 @@ impl Losses {
 
     /// Comes before the write-back is answered, or counts as done.
     pub fn note(&self, why: &Error) {
-        let Table { serial, last } = &mut *self.0.lock();
+        let Table { serial, last, .. } = &mut *self.0.lock();
         let (why, serial, told) = (why.clone(), *serial, BTreeSet::new());
         *last = Some(Loss { why, serial, told, is_any_told: false, is_syncfs_told: false });
     }
@@ -55,6 +58,24 @@ impl Losses {
         let is_first = !std::mem::replace(&mut loss.is_any_told, true);
         let is_due = if serial <= loss.serial { loss.told.insert(serial) } else { is_first };
         loss.tell_if(is_due)
+    }
+
+    pub fn lose_sight(&self, ino: Ino) {
+        self.0.lock().out_of_sight.insert(ino, true);
+    }
+
+    pub fn note_unmapped(&self, ino: Ino) {
+        self.0.lock().out_of_sight.entry(ino).and_modify(|is_mapped| *is_mapped = false);
+    }
+
+    /// For the end of a sync of this file. We can't tell when the read ends, so all fail while it is mapped, and one after.
+    pub fn check_sight(&self, ino: Ino) -> Result<()> {
+        let files = &mut self.0.lock().out_of_sight;
+        let Some(is_mapped) = files.get(&ino) else { return Ok(()) };
+        if !is_mapped {
+            files.remove(&ino);
+        }
+        Err(Error::StoreLost(Error::ReadUnfinished.into()))
     }
 
     /// For the end of a `syncfs`. That may be part of a `sync`, which tells nobody, so it spares no descriptor.

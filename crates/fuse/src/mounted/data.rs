@@ -132,7 +132,10 @@ impl Mounted {
     /// For a sync of a file whose stores and late bytes have been collected.
     pub async fn save(&self, ino: Ino, by: FileHandle) -> Result<()> {
         self.node.sync_file(ino).await?;
-        self.report_losses(by).and(self.held.check(ino)).inspect_err(|_| self.node.note_loss_reported(ino))
+        self.report_losses(by)
+            .and(self.held.check(ino))
+            .and(self.held.losses.check_sight(ino))
+            .inspect_err(|_| self.node.note_loss_reported(ino))
     }
 
     pub async fn sync_all(&self) -> Result<()> {

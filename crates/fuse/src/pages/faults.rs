@@ -228,6 +228,7 @@ impl Mounted {
             let is_empty = !self.node.has_twin_pages(lent.ino);
             if is_empty {
                 self.pins.unmapped(lent.ino);
+                self.held.losses.note_unmapped(lent.ino);
                 self.revoker.page_readers.forget((lent.ino, Side::Twin));
                 self.warden.forget([Inode::Twin(lent.number())].into_iter());
             }

@@ -371,6 +371,10 @@ impl Host for Merger {
         merging.boxed()
     }
 
+    fn lose_sight(&self, ino: Ino) {
+        self.0.get().and_then(Weak::upgrade).inspect(|mounted| mounted.held.losses.lose_sight(ino));
+    }
+
     fn lose(&self, ino: Ino, why: Error) {
         if let Some(mounted) = self.0.get().and_then(Weak::upgrade) {
             mounted.node.note_lost_store(ino, &why);

@@ -80,6 +80,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// The file's next sync must fail.
     fn lose(&self, ino: Ino, why: Error);
+
+    /// So must each of its syncs for as long as a read could still end in a page that we can't see.
+    fn lose_sight(&self, ino: Ino);
 }
 
 pub struct Pins {
@@ -140,12 +143,17 @@ impl Pins {
     /// Or if this fails, which the file's next sync will tell.
     fn try_with<T>(&self, ino: Ino, change: impl FnOnce(&mut Suspects) -> io::Result<T>) -> Option<T> {
         let outcome = self.with(ino, |it| change(it).inspect_err(|_| it.forget_held()))?;
-        outcome.inspect_err(|error| self.lose(ino, error)).ok()
+        outcome.inspect_err(|error| self.lose_sight(ino, error)).ok()
     }
 
     fn lose(&self, ino: Ino, why: impl std::fmt::Display) {
         warn!(?ino, %why, "a direct read into a mapping may be lost, so the file's next sync will fail");
         self.host.lose(ino, Error::ReadUnfinished);
+    }
+
+    fn lose_sight(&self, ino: Ino, why: impl std::fmt::Display) {
+        self.host.lose_sight(ino);
+        self.lose(ino, why);
     }
 
     fn enter<T>(
@@ -192,7 +200,7 @@ impl Pins {
 
     fn take_references(&self, ino: Ino, twin: &Stowed, pages: &[u64]) -> References {
         let taken = self.testing.as_own_thread(|| References::take(&*twin.get()?, pages.iter().copied()));
-        taken.inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
+        taken.inspect_err(|error| self.lose_sight(ino, error)).unwrap_or_default()
     }
 
     /// For each read from a twin, as it arrives. If this is false, the read must fail at once.

@@ -185,7 +185,7 @@ impl Pins {
         let taken = (0..16).find_map(|_| taken.recv_timeout(TEST_PATIENCE / 16).ok());
         self.try_with(ino, Suspects::end_notice);
         if taken.is_none() && self.try_with(ino, Suspects::in_test).is_some_and(|left| !left.is_empty()) {
-            self.lose(ino, "its pages couldn't be taken back after a test");
+            self.lose_sight(ino, "its pages couldn't be taken back after a test");
         }
         taken.unwrap_or_default()
     }
