@@ -41,7 +41,7 @@ pub struct OwnLookup {
 
 impl OwnLookup {
     pub fn start(env: &Env, dir: Target, trail: Trail, name: Vec<u8>) -> Arc<Self> {
-        Self::of(env, move || {
+        Self::of(env, dir, move |dir| {
             let dir = dir.by_any_way(Some(&trail))?;
             Some(openat(dir, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop))
         })
@@ -50,22 +50,29 @@ impl OwnLookup {
     /// Takes the lock of any type of file, by removing [`NO_ATTRIBUTE`]. The kernel checks no permission for that, so it asks
     /// nothing else about the file. Only root can.
     pub fn for_lock_alone(env: &Env, file: Target) -> Arc<Self> {
-        Self::of(env, move || {
+        Self::of(env, file, move |file| {
             let file = file.by_any_way(None)?;
             Some(removexattr(format!("/proc/thread-self/fd/{}", file.as_raw_fd()), NO_ATTRIBUTE))
         })
     }
 
-    fn of(env: &Env, call: impl FnOnce() -> Option<Result<(), Errno>> + Send + 'static) -> Arc<Self> {
+    fn of(
+        env: &Env,
+        target: Target,
+        call: impl FnOnce(Target) -> Option<Result<(), Errno>> + Send + 'static,
+    ) -> Arc<Self> {
         let (thread, end, ended) = Default::default();
         let lookup = Arc::new(Self { began: env.now(), thread, end, ended });
         let own = lookup.clone();
         env.spawn_blocking(Box::new(move || {
-            let found = outside::call(|| {
-                own.thread.get_or_init(|| {
-                    Path::new("/proc").join(std::fs::read_link("/proc/thread-self").unwrap_or_default())
-                });
-                call()
+            let found = target.entrance.surely(|way| {
+                outside::call(|| {
+                    own.thread.get_or_init(|| {
+                        Path::new("/proc").join(std::fs::read_link("/proc/thread-self").unwrap_or_default())
+                    });
+                    let (_dir, way) = way.hold()?;
+                    call(Target { entrance: way.into(), ..target })
+                })
             });
             let has_ended =
                 matches!(found.flatten(), Some(Ok(()) | Err(Errno::NOENT | Errno::STALE | Errno::NODATA)));
