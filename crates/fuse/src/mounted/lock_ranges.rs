@@ -5,10 +5,11 @@
 //!
 //! The request doesn't say whether it counts from the end. If we can't see its call either, and the size may have been
 //! stale, it is refused. To look at the kernel's size wouldn't do, since any `stat` can set that right meanwhile.
+//! An unlock is never refused, since its lock would stay. It frees the range that the kernel gave.
 
 use std::ops::Range;
 
-use fuser::FileHandle;
+use fuser::{FileHandle, LockType};
 use shoal_node::{Error, FileLock, Result};
 
 use super::Mounted;
@@ -24,19 +25,29 @@ const NEAR: u64 = 1 << 36;
 
 impl Mounted {
     /// The `lock` is as the kernel gave it.
-    pub async fn lock_as_meant(&self, thread: u32, by: FileHandle, lock: FileLock) -> Result<FileLock> {
+    pub async fn lock_as_meant(
+        &self,
+        thread: u32,
+        by: FileHandle,
+        lock: FileLock,
+        kind: LockType,
+    ) -> Result<FileLock> {
         let may_be_endless = lock.bytes.start >= ENDLESS / 2 && self.warden.lapses() != Some(0);
         if !needs_no_size(by) && !may_be_endless {
             return Ok(lock);
         }
+        let (is_whole, is_unlock) = (lock.bytes == FileLock::WHOLE_FILE, kind == LockType::Unlock);
         let seen = match self.node.env().blocking(move || callers::lock_range(thread)).await {
             Some(LockRange { whence: libc::SEEK_END, start, len }) => Some((start, len)),
-            None if lock.bytes != FileLock::WHOLE_FILE => None,
+            None if !is_whole => None,
+            // It may count from the end of a file that the kernel takes to be empty.
+            None if !is_unlock && self.kept_sizes.may_be(lock.owner.ino, 0) => None,
             _ => return Ok(lock),
         };
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
         let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else {
-            if needs_no_size(by) && self.node.has_shared(lock.owner.ino) {
+            let is_plain = is_unlock || is_whole && size == 0;
+            if !is_plain && needs_no_size(by) && self.node.has_shared(lock.owner.ino) {
                 return Err(Error::LockInDoubt);
             }
             return Ok(lock);

@@ -282,7 +282,7 @@ impl Filesystem for Requests {
         }
         let lock = locks::lock(locks::fcntl_owner(file, owner), 0, start..=end, kind);
         let thread = request.pid();
-        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock).await?).await,
+        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock, kind).await?).await,
             |found| locks::send_conflict(reply, found, start..=end));
     }
 
@@ -294,7 +294,7 @@ impl Filesystem for Requests {
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let (requests, thread) = (self.clone().ahead_if(kind != LockType::Unlock), request.pid());
         answer!(requests, reply,
-            |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock), kind, by, wait).await },
+            |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock, kind), kind, by, wait).await },
             |()| reply.ok());
     }
 
