@@ -19,7 +19,7 @@ Only the chosen options were built.
 Random histories, with runs killed at a drawn system call of 13 kinds. That notices both planted bugs: never recording the first half, and trusting size and `mtime`.
 A loss of power is only imitated, by spoiling an unsynced file after a kill.
 
-[The manual](../../docs/backup.md#how-fast) has the figures. The tree was a directory of a volume of 100 million files. No backup of all of those was made.
+[A measurement](../measurements/backup-0.2.0.md) has the figures. The tree was a directory of a volume of 100 million files. No backup of all of those was made.
 
 ## What it costs, and what is left
 
