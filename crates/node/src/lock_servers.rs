@@ -202,7 +202,9 @@ async fn converse(
             if !message.is_sound() {
                 return Err(io::Error::other("it sent nonsense"));
             }
-            is_heard.store(true, Relaxed);
+            // Only an answer shows that our own messages get through.
+            is_heard
+                .fetch_or(matches!(message, ToNode::Reply { .. } | ToNode::Grant(_) | ToNode::Pong), Relaxed);
             core.with(|state| state.receive(place, message));
         }
     };
@@ -213,7 +215,7 @@ async fn converse(
     }
 }
 
-/// Fails once the server has been silent for a lease. Only time in which we heard the leader counts, since otherwise
+/// Fails once the server has answered nothing for a lease. Only time in which we heard the leader counts, since otherwise
 /// it may be we who are paused or cut off.
 async fn ping(core: &Core, place: usize, is_heard: &AtomicBool) -> io::Result<Infallible> {
     let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));

@@ -50,7 +50,13 @@ impl Members {
             && self.published.read().state.features.has(FORFEITS)
     }
 
-    /// For such a node. True if [`Members::begin_forfeit`] must follow.
+    /// Whether it is back, and waits only for our disk.
+    pub(super) fn awaits_welcome(&self, who: Incarnation, seat: &Seat) -> bool {
+        matches!(seat.forfeit, Forfeit::Ending(_))
+            && self.published.read().state.forfeiting().contains_key(&who)
+    }
+
+    /// For a node that is worth keeping. True if [`Members::begin_forfeit`] must follow.
     pub(super) fn take_locks(&self, who: Incarnation, seat: &mut Seat) -> bool {
         match (seat.forfeit, seat.holder) {
             (Forfeit::No, Some(holder)) => {
@@ -123,7 +129,13 @@ impl Members {
                 token
             }
         };
-        self.journal.append(Record::Forfeit { who, token, is_over: true }).await.map_err(broken)?;
+        // Its silence doesn't count until this is durable, so it must be written even if the node hangs up.
+        let journal = self.journal.clone();
+        let ending = async move { journal.append(Record::Forfeit { who, token, is_over: true }).await }
+            .boxed()
+            .shared();
+        self.env.detach(LANE, ending.clone().map(drop));
+        ending.await.map_err(broken)?;
         self.env.mark(Mark::NodeRestored);
         info!(event = "node_restored", incarnation = who.0, "a fenced node is back, and has lost nothing");
         Ok(Vec::new())

@@ -93,6 +93,10 @@ pub struct Tools {
 }
 
 impl Members {
+    pub async fn hear_every_disk(&self) {
+        join_all(Vec::from_iter(self.volume.disks().map(|disk| disk.lead()))).await;
+    }
+
     /// Any lease from an earlier leader was asked for before `took_lead`.
     pub fn new(
         Tools { env, settings, volume, published, journal, locks, events }: Tools,
@@ -268,6 +272,9 @@ fn judge(
     // A node whose connection broke while it was joining is a member that we have never heard.
     for (who, _) in members.published.read().state.accounts.open_nodes() {
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
+    }
+    for (_, seat) in roster.seats.iter_mut().filter(|(who, seat)| members.awaits_welcome(**who, seat)) {
+        seat.last_heard = now;
     }
     let silence = |seat: &Seat| outages.silence(seat.last_heard, now);
     let is_expired = |seat: &Seat| seat.died.is_some() || silence(seat) > with_slack(settings.lease);

@@ -118,8 +118,11 @@ impl Standby {
                     silent: spreader.silent(),
                     last_disk: spreader.backlog.news().last_disk,
                 });
-                let round =
-                    env.timeout(settings.leader_timeout.max(settings.lease / 2), reported.recv()).await?;
+                let round = tokio::select! {
+                    biased;
+                    round = reported.recv() => round,
+                    () = run_out_of_patience(spreader, outbox) => return Err(io::ErrorKind::TimedOut.into()),
+                };
                 members.lock_servers.note_round(place, round.expect("the sender is still here"));
                 futures::join!(env.sleep(settings.heartbeat), spreader.heartbeat.confirm());
             }
@@ -129,6 +132,21 @@ impl Standby {
             failed = sending => failed,
             failed = reading => failed,
             failed = asking => failed,
+        }
+    }
+}
+
+/// A lock server reports only once it has heard every disk. So its time begins again after we have lacked one ourselves.
+async fn run_out_of_patience(spreader: &Spreader, outbox: &Outbox) {
+    let Spreader { env, settings, members, .. } = spreader;
+    let mut since = env.now();
+    while env.now() - since < settings.leader_timeout.max(settings.lease / 2) {
+        env.sleep(settings.heartbeat / 2).await;
+        let mut asking = std::pin::pin!(members.hear_every_disk());
+        while env.timeout(settings.heartbeat, &mut asking).await.is_err() {
+            // Or it would take our silence for our end.
+            outbox.send(&Word::Batch(Default::default()));
+            since = env.now();
         }
     }
 }
