@@ -2,14 +2,21 @@
 
 from __future__ import annotations
 
+import math
 import re
 from importlib import import_module
 from typing import Any
 
 # With no leading zero, since `007` is a name.
 _INTEGER = re.compile(r"[+-]?(0|[1-9][0-9]*)")
-_NUMBER = re.compile(r"[+-]?((0|[1-9][0-9]{0,14})|[0-9]+\.[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,2})?")
+_NUMBER = re.compile(r"[+-]?(?P<digits>0|[1-9][0-9]{0,14}|(0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,3})?")
 _INT64 = range(1 - 2**63, 2**63)
+
+
+def _is_float(value: str) -> bool:
+    """Not if a float would make it zero or infinite."""
+    number = _NUMBER.fullmatch(value)
+    return number is not None and (float(number["digits"]) == 0 or 0 < abs(float(value)) < math.inf)
 
 
 def typed(values: list[str | None]) -> list[Any]:
@@ -17,7 +24,7 @@ def typed(values: list[str | None]) -> list[Any]:
     present = {value for value in values if value is not None}
     if all(map(_INTEGER.fullmatch, present)) and all(int(value) in _INT64 for value in present):
         return [None if value is None else int(value) for value in values]
-    if all(map(_NUMBER.fullmatch, present)):
+    if all(map(_is_float, present)):
         return [None if value is None else float(value) for value in values]
     return values
 

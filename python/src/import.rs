@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_node::{Aim, Tagger};
-use shoal_tagging::{Cells, Error, Import, Mount, PARTLY_DONE, Pass, Row};
+use shoal_tagging::{ABSENT_XATTR, Cells, Error, Import, Mount, PARTLY_DONE, Pass, Row};
 
 use crate::errors::{io_error, value_error};
 use crate::joined::{Joined, follow};
@@ -45,9 +45,9 @@ pub fn import_tags(
     match volume {
         Volume::Mount(dir) => {
             let mount = py.detach(|| Mount::open(&dir))?;
-            run(py, import, |rows| Ok(py.detach(|| mount.apply(&rows))))
+            run(py, import, &mount.prefixes, |rows| Ok(py.detach(|| mount.apply(&rows))))
         }
-        Volume::Node(library) => run(py, import, |rows| {
+        Volume::Node(library) => run(py, import, &["/".into()], |rows| {
             let joined = library.get().joined()?;
             in_background(py, joined.node.env(), Default::default(), apply(joined.clone(), rows))
         }),
@@ -57,10 +57,13 @@ pub fn import_tags(
 fn run(
     py: Python,
     mut import: Import<File>,
+    prefixes: &[PathBuf],
     apply: impl Fn(Vec<Row>) -> PyResult<Result<(), Error>>,
 ) -> PyResult<usize> {
     let mut tagged = 0;
-    while let Some(batch) = py.detach(|| import.next_batch()).map_err(|error| raise(error, Pass::Check))? {
+    while let Some(batch) =
+        py.detach(|| import.next_batch(prefixes)).map_err(|error| raise(error, Pass::Check))?
+    {
         py.check_signals()?;
         tagged += if batch.pass == Pass::Tag { batch.rows.len() } else { 0 };
         apply(batch.rows)?.map_err(|error| raise(error, batch.pass))?;
@@ -78,7 +81,8 @@ async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<(), Error> {
     for at in rest {
         let row = &rows[at];
         let xattrs = row.retag.set.iter().map(|tag| ([XATTR_PREFIX, tag.key()].concat(), Some(tag.value())));
-        let xattrs = Vec::from_iter(xattrs);
+        let xattrs =
+            Vec::from_iter(xattrs.chain(row.retag.set.is_empty().then(|| (ABSENT_XATTR.into(), None))));
         let outcome =
             follow(|| joined.taggable(&row.path, Aim::Write), |ino| joined.change(ino, &xattrs)).await;
         outcome.map_err(|error| row.failed(io_error(error)))?;

@@ -9,7 +9,7 @@ use serde::Serializer;
 use serde::ser::SerializeMap;
 use serde_json::{Value, json};
 use shoal_format::filter::{Cell, Column, IsoTime};
-use shoal_format::spreadsheet::escape;
+use shoal_format::spreadsheet::{Field, escape};
 use shoal_node::Hit;
 
 use crate::Exit;
@@ -52,7 +52,11 @@ impl Table {
         // The names of attributes are our own, and programs look for them as they are.
         let names = self.names.iter().zip(&self.columns);
         let names =
-            names.map(|(name, column)| if column.tag_key().is_some() { escape(name) } else { name.into() });
+            names.map(
+                |(name, column)| {
+                    if column.tag_key().is_some() { escape(name, Field::Name) } else { name.into() }
+                },
+            );
         write_csv(out, |csv| csv.write_record(names))
     }
 
@@ -63,9 +67,10 @@ impl Table {
         }
         write_csv(out, |csv| {
             rows.try_for_each(|row| {
-                csv.write_record(row.iter().map(|cell| match cell {
-                    Cell::Missing => escape(b""),
-                    Cell::Text(text) => escape(text),
+                csv.write_record(row.iter().zip(&self.columns).map(|(cell, column)| match cell {
+                    Cell::Missing => Default::default(),
+                    Cell::Text(text) if column.tag_key().is_some() => escape(text, Field::Value),
+                    Cell::Text(text) => escape(text, Field::Name),
                     Cell::Number(number) => number.to_string().into_bytes().into(),
                     Cell::Time(time) => IsoTime(*time).to_string().into_bytes().into(),
                 }))

@@ -1,24 +1,68 @@
-//! Keeps a spreadsheet from running a cell of a CSV file as a formula, by an apostrophe in front of it.
+//! Keeps a spreadsheet from running any part of a cell of a CSV file as a formula, by an apostrophe in front of that part.
 //!
-//! A value that would look escaped gets one more apostrophe, so [`unescape`] undoes [`escape`] exactly.
+//! A part that would look escaped gets one more apostrophe, so [`unescape`] undoes [`escape`] exactly.
 
 use std::borrow::Cow;
 
 use crate::filter::number;
 
-pub fn escape(value: &[u8]) -> Cow<'_, [u8]> {
-    if needs_escape(value) { [b"'", value].concat().into() } else { value.into() }
+/// A spreadsheet that expects another separator than ours ignores our quotes, and begins a new cell after each of these.
+const BREAKS: &[u8] = b";\t\r\n";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Field {
+    /// A path, or a column's name.
+    Name,
+    /// A tag's value. It is also escaped if an import would tidy it, and an import leaves an escaped one alone.
+    Value,
 }
 
-pub fn unescape(cell: &[u8]) -> &[u8] {
-    cell.strip_prefix(b"'").filter(|value| needs_escape(value)).unwrap_or(cell)
+pub fn escape(value: &[u8], field: Field) -> Cow<'_, [u8]> {
+    if parts(value, field).all(|(_, is_escaped)| !is_escaped) {
+        return value.into();
+    }
+    parts(value, field)
+        .flat_map(|(part, is_escaped)| is_escaped.then_some(&b'\'').into_iter().chain(part))
+        .copied()
+        .collect()
 }
 
-fn needs_escape(value: &[u8]) -> bool {
-    let text = &value[value.iter().take_while(|byte| **byte == b'\'').count()..];
-    // Some spreadsheets drop leading spaces and control characters before they look.
-    let has_sign = text.iter().find(|byte| **byte > b' ').is_some_and(|first| b"=+-@".contains(first));
-    has_sign && number::nearest(text).is_none() || matches!(text, [b'\t' | b'\r', ..])
+/// Also says whether the cell began with an escape.
+pub fn unescape(cell: &[u8], field: Field) -> (Cow<'_, [u8]>, bool) {
+    if !cell.contains(&b'\'') {
+        return (cell.into(), false);
+    }
+    let plain = parts(cell, field)
+        .flat_map(|(part, is_escaped)| part.strip_prefix(b"'").filter(|_| is_escaped).unwrap_or(part));
+    (plain.copied().collect(), matches!(parts(cell, field).next(), Some(([b'\'', ..], true))))
+}
+
+/// Each with whether it takes an apostrophe. Apostrophes in front of any part make no difference to that.
+fn parts(cell: &[u8], field: Field) -> impl Iterator<Item = (&[u8], bool)> {
+    let whole = bare(cell);
+    let is_marked = matches!(whole, [b'\t' | b'\r', ..]) || field == Field::Value && is_untidy(whole);
+    let parts = cell.split_inclusive(|byte| BREAKS.contains(byte)).enumerate();
+    parts.map(move |(nth, part)| (part, nth == 0 && is_marked || is_formula(bare(part))))
+}
+
+fn bare(text: &[u8]) -> &[u8] {
+    &text[text.iter().take_while(|byte| **byte == b'\'').count()..]
+}
+
+fn is_formula(part: &[u8]) -> bool {
+    let text = part.split(|byte| BREAKS.contains(byte)).next().unwrap_or_default();
+    // Some spreadsheets drop leading spaces, quotes and control characters before they look.
+    let first = text.iter().find(|byte| **byte > b' ' && **byte != b'"');
+    // Where it is no break, what follows a number would be part of a formula.
+    first.is_some_and(|first| b"=+-@".contains(first)) && (text != part || number::nearest(text).is_none())
+}
+
+/// It has spaces around it or Windows' line ends, or may be a number with a locale's own signs.
+fn is_untidy(value: &[u8]) -> bool {
+    let is_of_number = |it: char| it.is_ascii_digit() || "+-.,eE\u{2212}\u{a0}\u{202f}".contains(it);
+    str::from_utf8(value).is_ok_and(|text| {
+        text.trim() != text || text.contains("\r\n") || !text.is_ascii() && text.chars().all(is_of_number)
+    })
 }
 
 #[cfg(test)]
@@ -31,9 +75,24 @@ mod tests {
         let others = ["", "-5", "-1.5e-3", "+7", "a=b", "'", "'tis", "'-5", "2024-03-01"];
         for (values, front) in [(&formulas[..], "'"), (&others[..], "")] {
             for value in values {
-                let cell = escape(value.as_bytes());
+                let cell = escape(value.as_bytes(), Field::Value);
                 assert_eq!(*cell, *format!("{front}{value}").as_bytes());
-                assert_eq!(unescape(&cell), value.as_bytes());
+                assert_eq!(unescape(&cell, Field::Value).0, value.as_bytes());
+            }
+        }
+    }
+
+    #[test]
+    fn no_part_of_any_short_value_is_a_formula_and_each_reads_back() {
+        let letters = b"'=-5 ;\r\n";
+        for (length, field) in (0..6).flat_map(|length| [(length, Field::Name), (length, Field::Value)]) {
+            for number in 0..1usize << (3 * length) {
+                let value = Vec::from_iter((0..length).map(|place| letters[(number >> (3 * place)) % 8]));
+                let cell = escape(&value, field);
+                assert!(
+                    !cell.split(|byte| BREAKS.contains(byte)).any(|part| part.trim_ascii().starts_with(b"="))
+                );
+                assert_eq!(unescape(&cell, field).0, value);
             }
         }
     }

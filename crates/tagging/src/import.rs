@@ -3,8 +3,11 @@
 //! The second reads the rows back from a temporary file. So memory stays fixed, the manifest may be a pipe, and what is
 //! set is what was checked, even if the manifest is saved again meanwhile.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shoal_format::codec;
@@ -26,6 +29,21 @@ pub struct Row {
 }
 
 impl Row {
+    /// Spells its path in one way only, from the directory that each of `prefixes` stands for.
+    fn respell(&mut self, prefixes: &[PathBuf]) -> Result<()> {
+        let path = Path::new(OsStr::from_bytes(&self.path));
+        let rest = prefixes.iter().find_map(|prefix| path.strip_prefix(prefix).ok()).unwrap_or(path);
+        let names = rest.components().filter(|name| *name != Component::CurDir);
+        let depth = names.clone().try_fold(0usize, |depth, name| match name {
+            Component::Normal(_) => Some(depth + 1),
+            _ => depth.checked_sub(1),
+        });
+        depth.ok_or_else(|| self.failed(crate::leads_out()))?;
+        self.path = PathBuf::from_iter(names).into_os_string().into_vec();
+        self.path.extend(self.path.is_empty().then_some(b'.'));
+        Ok(())
+    }
+
     pub fn failed(&self, cause: io::Error) -> Error {
         Error::File { row: self.number, path: self.path.clone(), cause }
     }
@@ -59,9 +77,10 @@ impl<R: Read> Import<R> {
         Ok(Self { manifest, spool: tempfile::tempfile().map_err(Error::Spool)?, spooled: [].into() })
     }
 
-    pub fn next_batch(&mut self) -> Result<Option<Batch>> {
+    /// A row's path may start with any of `prefixes`, to mean the directory.
+    pub fn next_batch(&mut self, prefixes: &[PathBuf]) -> Result<Option<Batch>> {
         if let Some(manifest) = &mut self.manifest {
-            let mut rows = read_batch(manifest)?;
+            let mut rows = read_batch(manifest, prefixes)?;
             if !rows.is_empty() {
                 let encoded = codec::encode(&rows);
                 self.spool.write_all(&encoded).map_err(Error::Spool)?;
@@ -83,12 +102,13 @@ impl<R: Read> Import<R> {
 }
 
 /// Rows with one path are joined, since a batch's rows are applied in no order. The later row's value for a key wins.
-fn read_batch(manifest: &mut Manifest<impl Read>) -> Result<Vec<Row>> {
+fn read_batch(manifest: &mut Manifest<impl Read>, prefixes: &[PathBuf]) -> Result<Vec<Row>> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
     while rows.len() < BATCH_ROWS
         && bytes < BATCH_BYTES
-        && let Some(row) = manifest.next_row()?
+        && let Some(mut row) = manifest.next_row()?
     {
+        row.respell(prefixes)?;
         bytes += codec::size(&row);
         rows.push(row);
     }

@@ -31,5 +31,12 @@ pub enum Error {
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+fn leads_out() -> io::Error {
+    io::Error::other("it leads out of the directory, or to another mount")
+}
+
+/// A check tries to change this attribute. That meets every rule that a tag would, and then finds nothing to change.
+pub const ABSENT_XATTR: &str = "user.shoal.import-check";
+
 /// Goes before a failure of the second pass, as when a file has been deleted since it was checked.
 pub const PARTLY_DONE: &str = "only some files are tagged; run it again to finish";

@@ -2,24 +2,22 @@
 //!
 //! A batch is first offered to the mount as a whole. What that skips gets the usual calls, and so the kernel's verdict.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, XattrFlags};
+use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::tag::XATTR_PREFIX;
 
-use crate::{BULK_THREADS, CALL_THREADS, Result, Row, in_parts};
+use crate::{ABSENT_XATTR, BULK_THREADS, CALL_THREADS, Result, Row, in_parts};
 
 pub struct Mount {
     /// Opened before the first change. If the mount dies and another takes its place, it is the dead one that is synced.
     dir: File,
     /// What a row's path may start with, to mean the directory.
-    prefixes: [PathBuf; 3],
+    pub prefixes: Vec<PathBuf>,
 }
 
 impl Mount {
@@ -28,14 +26,18 @@ impl Mount {
         if shoal_fuse::is_outside_shoal(path)? {
             return Err(io::Error::other("not a directory of a Shoal mount"));
         }
-        Ok(Self { dir, prefixes: [".".into(), std::path::absolute(path)?, path.canonicalize()?] })
+        // A mount that has been detached has no path from the root.
+        Ok(Self {
+            dir,
+            prefixes: [std::path::absolute(path), path.canonicalize()].into_iter().flatten().collect(),
+        })
     }
 
     /// Tries every row, and gives the failure that comes first in the manifest.
     pub fn apply(&self, rows: &[Row]) -> Result<()> {
         let offer = |rows: &[Row]| {
             let (retags, paths): (Vec<_>, Vec<_>) =
-                rows.iter().map(|row| (&row.retag, self.path_of(row))).unzip();
+                rows.iter().map(|row| (&row.retag, &row.path[..])).unzip();
             shoal_fuse::retag(&self.dir, &retags, &paths).unwrap_or_else(|_| vec![false; rows.len()])
         };
         let done = in_parts(rows, BULK_THREADS, &offer);
@@ -50,28 +52,27 @@ impl Mount {
         self.dir.sync_all()
     }
 
-    fn path_of<'a>(&self, row: &'a Row) -> &'a [u8] {
-        let path = Path::new(OsStr::from_bytes(&row.path));
-        match self.prefixes.iter().find_map(|prefix| path.strip_prefix(prefix).ok()) {
-            Some(rest) if rest.as_os_str().is_empty() => b".",
-            rest => rest.unwrap_or(path).as_os_str().as_bytes(),
-        }
-    }
-
     fn apply_by_calls(&self, row: &Row) -> io::Result<()> {
         let (flags, within) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_XDEV);
-        let file = match rustix::fs::openat2(&self.dir, self.path_of(row), flags, Mode::empty(), within) {
-            Err(Errno::XDEV) => {
-                return Err(io::Error::other("it leads out of the directory, or to another mount"));
+        let file = loop {
+            match rustix::fs::openat2(&self.dir, &row.path[..], flags, Mode::empty(), within) {
+                // A rename anywhere on the machine crossed a `..`.
+                Err(Errno::AGAIN) => {}
+                Err(Errno::XDEV) => return Err(crate::leads_out()),
+                opened => break opened?,
             }
-            opened => opened?,
         };
         let file_type = FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode);
         if !matches!(file_type, FileType::RegularFile | FileType::Directory) {
             return Err(io::Error::other("only files and directories have tags"));
         }
         let place = format!("/proc/self/fd/{}", file.as_raw_fd());
-        rustix::fs::accessat(CWD, &place, Access::WRITE_OK, AtFlags::EACCESS)?;
+        if row.retag.set.is_empty() {
+            return match rustix::fs::setxattr(&place, ABSENT_XATTR, b"", XattrFlags::REPLACE) {
+                Err(Errno::NODATA) => Ok(()),
+                outcome => Ok(outcome?),
+            };
+        }
         for tag in &row.retag.set {
             rustix::fs::setxattr(
                 &place,

@@ -6,7 +6,7 @@
 //! A batch is whatever has arrived, so a slow pipe's files don't wait for those that come later.
 
 use std::ffi::OsString;
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -19,6 +19,8 @@ use crate::Exit;
 
 /// Gives each thread a group of inode numbers.
 const BATCH: usize = CALL_THREADS * shoal_format::limits::INODE_GROUP as usize;
+/// Far beyond any path that a search gives.
+const LONGEST_NAME: usize = 16 << 20;
 
 pub type Batches = Box<dyn Iterator<Item = Result<Vec<PathBuf>>>>;
 
@@ -31,8 +33,9 @@ pub fn of(files: Vec<PathBuf>) -> Batches {
 pub fn from_stdin(separator: u8) -> Result<Batches> {
     let (sender, names) = mpsc::sync_channel(BATCH);
     let read = move || {
-        let names =
-            io::stdin().lock().split(separator).filter(|name| !name.as_ref().is_ok_and(Vec::is_empty));
+        let mut input = io::stdin().lock();
+        let names = iter::from_fn(|| (&mut input).take(LONGEST_NAME as u64 + 1).split(separator).next());
+        let names = names.filter(|name| !name.as_ref().is_ok_and(Vec::is_empty));
         names.map(path_of).try_for_each(|name| sender.send(name))
     };
     thread::Builder::new().spawn(read).context("can't start a thread")?;
@@ -50,6 +53,8 @@ fn path_of(name: io::Result<Vec<u8>>) -> Result<PathBuf> {
     let name = name.context("can't read standard input")?;
     if name.contains(&0) {
         return Err(Exit::with(Exit::USAGE, "the names on standard input end with NUL; give -0"));
+    } else if name.len() > LONGEST_NAME {
+        return Err(Exit::with(Exit::USAGE, "a name on standard input has no end; give one on each line"));
     }
     Ok(OsString::from_vec(name).into())
 }

@@ -59,7 +59,7 @@ impl Importing {
         };
         let mut import = Import::open(source, cells)?;
         let (mut bar, mut pass, mut checked) = (Bar::of_files("Checking", None), Pass::Check, 0);
-        while let Some(batch) = import.next_batch()? {
+        while let Some(batch) = import.next_batch(&mount.prefixes)? {
             if std::mem::replace(&mut pass, batch.pass) != pass {
                 drop(bar);
                 bar = Bar::of_files("Changing tags", Some(checked));

@@ -53,9 +53,15 @@ fn is_in_a_directory(word: &OsStr) -> bool {
     Path::new(word).ancestors().skip(1).any(Path::is_dir)
 }
 
-/// Whether the working directory has a name that starts with the same `key=`.
+/// Whether the working directory has a name that starts with the same `key=`, or any `key=value` that holds the rest of the path.
 fn has_a_sibling(word: &[u8]) -> bool {
     let key = word.split_inclusive(|&byte| byte == b'=').next().unwrap_or_default();
     let mut names = fs::read_dir(".").into_iter().flatten().flatten().take(NAMES_READ);
-    names.any(|entry| entry.file_name().as_bytes().starts_with(key))
+    let rest = word.splitn(2, |&byte| byte == b'/').nth(1).filter(|rest| !matches!(rest, [] | [b'/', ..]));
+    let holds_rest =
+        |name: &OsStr| rest.is_some_and(|rest| Path::new(name).join(OsStr::from_bytes(rest)).exists());
+    names.any(|entry| {
+        let name = entry.file_name();
+        name.as_bytes().starts_with(key) || name.as_bytes().contains(&b'=') && holds_rest(&name)
+    })
 }

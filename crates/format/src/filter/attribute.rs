@@ -64,7 +64,7 @@ impl Attribute {
         let number = match self {
             Self::Mtime => return time::period(word),
             Self::Uid => text.parse::<u32>().ok()?.into(),
-            Self::Size => parse_size(text)?.into(),
+            Self::Size => return sizes(text),
             Self::Type | Self::Name | Self::Offline => return None,
         };
         Some(number..number + 1)
@@ -80,6 +80,20 @@ impl Attribute {
 pub fn parse_size(text: &str) -> Option<u64> {
     let unit = if text.ends_with(|last| "kKmMgGtTpP".contains(last)) { "iB" } else { "" };
     Some(format!("{text}{unit}").parse::<ByteSize>().ok()?.0)
+}
+
+/// It is empty, and lies between two whole numbers, for a size such as `1.1K`.
+fn sizes(text: &str) -> Option<Range<i128>> {
+    let rounded = i128::from(parse_size(text)?);
+    let (number, unit) =
+        text.split_at(text.find(|it: char| !it.is_ascii_digit() && it != '.').unwrap_or(text.len()));
+    let Some((whole, fraction)) = number.split_once('.') else { return Some(rounded..rounded + 1) };
+    let scaled = format!("{whole}{fraction}")
+        .parse::<i128>()
+        .ok()?
+        .checked_mul(parse_size(&format!("1{unit}"))?.into())?;
+    let scale = 10i128.checked_pow(fraction.len().try_into().ok()?)?;
+    Some(scaled / scale + i128::from(scaled % scale != 0)..scaled / scale + 1)
 }
 
 /// The values between two bounds, each of which stands for a range of them, as a day does.

@@ -21,6 +21,7 @@ pub use self::column::{BadColumns, Cell, Column, IsoTime};
 pub use self::condition::{Condition, Interval, stretch_of_key};
 pub use self::parse::BadFilter;
 pub use self::spell::Word;
+pub use self::time::moment;
 use crate::Tag;
 use crate::inode::InodeRef;
 

@@ -20,6 +20,8 @@ pub enum Cells {
     Verbatim,
 }
 
+const ADVICE: &str = "give --decimal comma or --decimal point, or --verbatim to keep cells as they are";
+
 macro_rules! pattern {
     ($name:ident, $text:literal) => {
         static $name: LazyLock<Regex> = LazyLock::new(|| Regex::new($text).expect("the pattern is sound"));
@@ -28,31 +30,55 @@ macro_rules! pattern {
 pattern!(WITH_COMMA, r"^[+-]?(\d+|[1-9]\d{0,2}(\.\d{3})+)(,\d+([eE][+-]?\d+)?)?$");
 pattern!(WITH_POINT, r"^[+-]?(\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d+([eE][+-]?\d+)?)?$");
 pattern!(
-    LOCAL_DATE,
-    r"^(\d\d?/\d\d?/(\d\d){1,2}|\d\d?[.-]\d\d?[.-](19|20)\d\d|\d{4}/\d\d?/\d\d?|\d\d?[ -](Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*[ -](\d\d){1,2})( \d\d?:\d\d.*)?$"
+    DATE,
+    r"(?xi)^(
+        \d\d?/\d\d?/(\d\d){1,2}
+      | \d\d?[.-]\ ?\d\d?[.-]\ ?(18|19|20)\d\d
+      | (0[1-9]|[12]\d|3[01])\.(0[1-9]|1[0-2])\.\d\d
+      | \d{4}/\d\d?/\d\d? | (18|19|20)\d\d-(0?[1-9]|1[0-2])-[0-3]?\d
+      | ((Mon|Tue|Wed|Thu|Fri|Sat|Sun)[a-z]*,?\ )? (
+            \d\d?\.?[\ -]? (Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*\.? ([\ -]\d\d | [\ -]?\d{4})
+          | (Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*\.? \ +\d\d?,?\ (\d\d?:\d\d.*\ )?\d{4}
+        )
+    )((,?\ +|T)\d\d?:\d\d.*)?$"
 );
 
 pub struct Values {
     cells: Cells,
     has_semicolons: bool,
-    /// The first number that had a decimal comma, and the first such as `1.234`, whose point may then group thousands.
+    /// The first number that had a decimal comma, and the first such as `1.234`, whose point may group thousands, with its row.
     with_comma: Option<String>,
-    with_doubtful_point: Option<String>,
+    with_doubtful_point: Option<(String, u64)>,
+    /// Some number's point can only be a decimal point.
+    has_decimal_point: bool,
 }
 
 impl Values {
     pub fn new(cells: Cells, separator: u8) -> Self {
-        Self { cells, has_semicolons: separator == b';', with_comma: None, with_doubtful_point: None }
+        Self {
+            cells,
+            has_semicolons: separator == b';',
+            with_comma: None,
+            with_doubtful_point: None,
+            has_decimal_point: false,
+        }
     }
 
-    pub fn of<'a>(&mut self, cell: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
+    pub fn of<'a>(&mut self, cell: &'a [u8], row: u64) -> Result<Cow<'a, [u8]>, String> {
         if self.cells == Cells::Verbatim {
             return Ok(cell.into());
         }
         let text = super::text(cell)?.trim();
+        let may_be_date =
+            text.bytes().filter(u8::is_ascii_digit).count() >= 3 && text.parse::<f64>().is_err();
+        if may_be_date && shoal_format::filter::moment(text.as_bytes()).is_none() && DATE.is_match(text) {
+            return Err(format!(
+                "no range would find the date `{text}`; save dates as 2024-03-31 09:30:00, or give --verbatim"
+            ));
+        }
         let converted =
             if text.starts_with(|first: char| first.is_ascii_digit() || "+-\u{2212}".contains(first)) {
-                self.convert(text)?
+                self.convert(text, row)?
             } else {
                 None
             };
@@ -60,42 +86,49 @@ impl Values {
         Ok(converted.map_or(text.as_bytes().into(), |text| text.into_bytes().into()))
     }
 
-    fn convert(&mut self, text: &str) -> Result<Option<String>, String> {
+    /// At the manifest's end. Semicolons mostly come from locales in which a point groups thousands.
+    pub fn conclude(&self) -> crate::Result<()> {
+        let doubt =
+            self.with_doubtful_point.as_ref().filter(|_| self.has_semicolons && !self.has_decimal_point);
+        let Some((point, row)) = doubt else { return Ok(()) };
+        let why = format!("the point in `{point}` could be a decimal point or not; {ADVICE}");
+        Err(crate::Error::Row { row: *row, why })
+    }
+
+    fn convert(&mut self, text: &str, row: u64) -> Result<Option<String>, String> {
         // Most numbers can be read in only one way, and need no pattern.
         if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
+            self.has_decimal_point |= text.contains('.');
             return Ok(None);
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
         if !text.is_ascii() {
             let plain = text.replace('\u{2212}', "-").replace(['\u{a0}', '\u{202f}'], "");
             let is_number = WITH_COMMA.is_match(&plain) || WITH_POINT.is_match(&plain);
-            return Ok(if is_number { self.convert(&plain)?.or(Some(plain)) } else { None });
-        }
-        if LOCAL_DATE.is_match(text) {
-            return Err(format!(
-                "no range would find the date `{text}`; save dates as 2024-03-31, or give --verbatim"
-            ));
+            return Ok(if is_number { self.convert(&plain, row)?.or(Some(plain)) } else { None });
         }
         let as_comma = WITH_COMMA.is_match(text).then(|| text.replace('.', "").replace(',', "."));
         let as_point = WITH_POINT.is_match(text).then(|| text.replace(',', ""));
-        let advice = "give --decimal comma or --decimal point, or --verbatim to keep cells as they are";
         let converted = match (self.cells, as_comma, as_point) {
             (Cells::DecimalComma, number, _) | (Cells::DecimalPoint, _, number) => return Ok(number),
-            (_, Some(_), Some(_)) if !text.contains(',') => {
-                self.with_doubtful_point.get_or_insert_with(|| text.into());
+            (_, Some(_), _) if !text.contains(',') && text.parse::<std::net::Ipv4Addr>().is_err() => {
+                self.with_doubtful_point.get_or_insert_with(|| (text.into(), row));
                 None
             }
             (_, None, None) => None,
-            _ if !text.contains(',') => None,
+            (_, _, as_point) if !text.contains(',') => {
+                self.has_decimal_point |= as_point.is_some();
+                None
+            }
             (_, Some(number), _) if self.has_semicolons => {
                 self.with_comma.get_or_insert_with(|| text.into());
                 Some(number)
             }
-            _ => return Err(format!("the comma in `{text}` could be a decimal comma or not; {advice}")),
+            _ => return Err(format!("the comma in `{text}` could be a decimal comma or not; {ADVICE}")),
         };
         match (&self.with_comma, &self.with_doubtful_point) {
-            (Some(comma), Some(point)) => Err(format!(
-                "beside `{comma}`, the point in `{point}` could be a decimal point or not; {advice}"
+            (Some(comma), Some((point, _))) => Err(format!(
+                "beside `{comma}`, the point in `{point}` could be a decimal point or not; {ADVICE}"
             )),
             _ => Ok(converted),
         }

@@ -10,7 +10,7 @@ use std::io::{Chain, Cursor, Read};
 use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use shoal_format::Tag;
-use shoal_format::spreadsheet::unescape;
+use shoal_format::spreadsheet::{Field, unescape};
 use shoal_node::Retag;
 
 pub use self::cells::Cells;
@@ -63,7 +63,7 @@ impl<R: Read> Manifest<R> {
             match self.records.next()? {
                 Some((_, record)) if record.as_slice().trim_ascii().is_empty() => {}
                 Some(found) => break found,
-                None => return Ok(None),
+                None => return self.values.conclude().map(|()| None),
             }
         };
         let bad = |why: String| Error::Row { row: number, why };
@@ -75,12 +75,17 @@ impl<R: Read> Manifest<R> {
             )));
         }
         let mut row = Row { number, path: Vec::new(), retag: Retag::default() };
-        for (column, cell) in self.columns.iter().zip(record.iter().map(unescape)) {
+        for (column, cell) in self.columns.iter().zip(record) {
             match column {
-                Column::Path => row.path = cell.to_vec(),
+                Column::Path => row.path = unescape(cell, Field::Name).0.into(),
                 Column::Key(key) => {
                     let bad = |why: String| bad(format!("column `{}`: {why}", key.escape_debug()));
-                    let value = self.values.of(cell).map_err(bad)?;
+                    let (cell, is_escaped) = unescape(cell, Field::Value);
+                    let value = if is_escaped {
+                        cell[..].into()
+                    } else {
+                        self.values.of(&cell, number).map_err(bad)?
+                    };
                     if !value.is_empty() {
                         row.retag
                             .set
@@ -118,7 +123,8 @@ fn find_header(start: &[u8], separator: u8) -> Option<u64> {
 fn columns(header: &ByteRecord) -> std::result::Result<Vec<Column>, String> {
     let mut columns = Vec::new();
     for cell in header {
-        let name = text(unescape(cell))?.trim();
+        let cell = unescape(cell, Field::Name).0;
+        let name = text(&cell)?.trim();
         let column = if is_path(name.as_bytes()) {
             Column::Path
         } else if name.is_empty() || ATTRIBUTES.contains(&name) {

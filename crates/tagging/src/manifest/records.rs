@@ -18,12 +18,12 @@ struct Lines<R> {
     line: u64,
     last_byte: u8,
     /// The line on which the present record began, and its bytes so far.
-    record: Option<(u64, usize)>,
+    record: Option<(u64, Vec<u8>)>,
 }
 
 impl<R: Read> Read for Lines<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.record.is_some_and(|(_, bytes)| bytes > MAX_ROW_BYTES) {
+        if self.record.as_ref().is_some_and(|(_, bytes)| bytes.len() > MAX_ROW_BYTES) {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         let ahead = self.source.fill_buf()?;
@@ -34,7 +34,7 @@ impl<R: Read> Read for Lines<R> {
             self.line += u64::from(self.last_byte == b'\n' || self.last_byte == b'\r' && first != b'\n');
             self.last_byte = last;
             if self.record.is_some() || !b"\r\n".contains(&first) {
-                self.record.get_or_insert((self.line, 0)).1 += len;
+                self.record.get_or_insert((self.line, Vec::new())).1.extend(&buffer[..len]);
             }
         }
         Ok(len)
@@ -63,13 +63,19 @@ impl<R: Read> Records<R> {
         }
         let outcome = self.parser.read_byte_record(&mut self.record);
         let (line, bytes) = self.parser.get_mut().record.take().unwrap_or_default();
-        if bytes > MAX_ROW_BYTES {
+        if bytes.len() > MAX_ROW_BYTES {
             let why =
                 format!("it is longer than {} MiB; perhaps a quote is never closed", MAX_ROW_BYTES >> 20);
             return Err(Error::Row { row: line, why });
         }
         outcome.map_err(|error| Error::Read(error.into()))?;
-        if self.record.as_slice().ends_with(END) {
+        // The parser takes a later row's opening quote for the closing one, and carries on.
+        let is_runaway = |cell: &[u8]| {
+            let quoted = || format!("\"{}\"", String::from_utf8_lossy(cell).replace('"', "\"\""));
+            cell.iter().any(|byte| b"\r\n".contains(byte))
+                && !String::from_utf8_lossy(&bytes).contains(&quoted())
+        };
+        if self.record.as_slice().ends_with(END) || self.record.iter().any(is_runaway) {
             return Err(Error::Row { row: line, why: "a quote is never closed".into() });
         }
         self.has_ended =

@@ -37,7 +37,7 @@ fn every_way_of_saving_gives_the_same_tags() {
 #[test]
 fn a_mistake_or_a_doubt_names_its_row_and_its_cause() {
     let long = format!("path,k\na,{}", "x".repeat(1025));
-    let cases: [(&[u8], &str); 14] = [
+    let cases: [(&[u8], &str); 18] = [
         (b"", "no header"),
         (b"file,k\na,1", "no header"),
         (b"path,k,k\n", "row 1: the header has `k` twice"),
@@ -49,6 +49,10 @@ fn a_mistake_or_a_doubt_names_its_row_and_its_cause() {
         (b"path,k\na,Troms\xf8", "row 2: column `k`: `Troms\\xf8` is not UTF-8"),
         (b"path,k\na,\"1,234\"", "row 2: column `k`: the comma in `1,234`"),
         (b"path;k\na;1.234\nb;0,5", "row 3: column `k`: beside `0,5`, the point in `1.234`"),
+        (b"path;k\na;300\nb;2.500", "row 3: the point in `2.500`"),
+        (b"path,k\na,\"x\nb,\"y\nc,z", "row 2: a quote is never closed"),
+        (b"path,k\na,\"March 5, 2024\"", "row 2: column `k`: no range would find the date"),
+        (b"path,k\na,Sun Mar 31 09:30:00 UTC 2024", "row 2: column `k`: no range would find the date"),
         (b"path,k\na,1-Mar-24", "row 2: column `k`: no range would find the date"),
         (b"path,k\na,01/02/2024", "row 2: column `k`: no range would find the date"),
         (b"path;k\ra;31.03.2024 09:30", "row 2: column `k`: no range would find the date"),
@@ -78,6 +82,7 @@ fn options_settle_what_is_in_doubt_and_text_stays_text() {
         assert_eq!(read(&manifest[..], cells).unwrap(), tags);
     }
     assert_eq!(read("path;a\nf;1\u{a0}234,5".as_bytes(), Cells::BySeparator).unwrap(), "f a=1234.5|");
-    let plain = read(&b"path;a;b;c;d\nf;007;10.100.200.100;2024-03-01;1.250\n"[..], Cells::BySeparator);
-    assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250|");
+    let plain =
+        read(&b"path;a;b;c;d;e\nf;007;10.100.200.100;2024-03-01;1.250;0.125\n"[..], Cells::BySeparator);
+    assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250 e=0.125|");
 }
