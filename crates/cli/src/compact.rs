@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use futures::executor::block_on;
 use shoal_cluster::Bar;
@@ -31,10 +31,15 @@ impl Compact {
         let (env, devices) = config.connect(Threads::NODE)?;
         let asking = async {
             let node = Node::join(&env, devices.clone(), "compact", config.settings.clone()).await?;
-            node.compact_index().await?;
-            node.leave().await
+            let is_read_only = node.status().await?.is_read_only;
+            if !is_read_only {
+                node.compact_index().await?;
+            }
+            node.leave().await.map(|()| is_read_only)
         };
-        Bar::during("Waiting for earlier compactions", || block_on(asking))?;
+        if Bar::during("Waiting for earlier compactions", || block_on(asking))? {
+            bail!("an earlier release left the volume too full to change; add a disk with `shoal add-disk`");
+        }
         if !self.wait {
             return print("The leader is compacting the index. `shoal status` shows when it is done.\n");
         }

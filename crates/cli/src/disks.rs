@@ -30,8 +30,15 @@ impl Disks {
     pub fn run(self) -> Result<()> {
         let config = self.cluster.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
-        let removal = block_on(shoal_cluster::status(&env, &devices, &config.settings))?.removal;
-        let disks = block_on(shoal_node::disks(&env, &devices, PATIENCE))?;
+        let listing = shoal_node::disks(&env, &devices, PATIENCE);
+        let (removal, disks) = match block_on(shoal_cluster::status(&env, &devices, &config.settings)) {
+            Ok(status) => (status.removal, block_on(listing)?),
+            // The status needs every store, and the list only the first.
+            Err(why) => {
+                let listed = block_on(env.timeout(2 * config.settings.lease, listing));
+                (None, listed.ok().and_then(Result::ok).ok_or(why)?)
+            }
+        };
         if self.json {
             return disks.iter().try_for_each(print_json);
         }

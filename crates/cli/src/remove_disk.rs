@@ -17,6 +17,7 @@ use crate::change::PATIENCE;
 use crate::print;
 use crate::reach::Running;
 
+const BYTES_PER_S: u64 = 100 << 20;
 const LOOK: Duration = Duration::from_millis(250);
 /// What the removal waits for is said once it has lasted for so many looks.
 const LOOKS_TO_MENTION: u32 = 20;
@@ -27,9 +28,9 @@ const LOOKS_TO_MENTION: u32 = 20;
 pub struct RemoveDisk {
     /// Its number or its address, as `shoal disks` shows them
     disk: String,
-    /// Move at most this much a second
-    #[arg(long, value_name = "SIZE", value_parser = crate::check::rate, default_value = "100MiB")]
-    rate: u64,
+    /// Move at most this much a second [default: 100MiB, or the rate of a removal that is under way]
+    #[arg(long, value_name = "SIZE", value_parser = crate::check::rate)]
+    rate: Option<u64>,
     /// Empty the disk, and keep it in the volume, unused until --cancel
     #[arg(long)]
     empty_only: bool,
@@ -41,6 +42,12 @@ pub struct RemoveDisk {
     cancel: bool,
     #[command(flatten)]
     cluster: Running,
+}
+
+#[derive(PartialEq)]
+enum Ending {
+    Kept,
+    Removed,
 }
 
 fn is_removed(status: &Status, disk: usize) -> bool {
@@ -61,12 +68,19 @@ impl RemoveDisk {
             block_on(shoal_node::order(&env, &devices, Order::KeepDisk(disk), PATIENCE))?;
             return print(&format!("Disk {disk} is in use\n"));
         }
+        let ordered = status.removal.as_ref().map(|it| it.leaving).filter(|it| it.disk == disk);
+        let leaving = Leaving {
+            disk,
+            bytes_per_s: self.rate.or(ordered.map(|it| it.bytes_per_s)).unwrap_or(BYTES_PER_S),
+            is_kept: self.empty_only || ordered.is_some_and(|it| it.is_kept),
+        };
         ensure!(
-            disk > 0 || self.empty_only,
+            disk > 0 || leaving.is_kept,
             "disk 0 has the journal, so it can only be replaced: empty it with --empty-only, and then move its store"
         );
-        let leaving = Leaving { disk, bytes_per_s: self.rate, is_kept: self.empty_only };
-        block_on(shoal_node::order(&env, &devices, Order::RemoveDisk(leaving), PATIENCE))?;
+        if ordered != Some(leaving) {
+            block_on(shoal_node::order(&env, &devices, Order::RemoveDisk(leaving), PATIENCE))?;
+        }
         if self.no_wait {
             return print(&format!("Disk {disk} is being emptied; `shoal disks` shows how far that is\n"));
         }
@@ -91,8 +105,7 @@ impl RemoveDisk {
         });
         // It has changed nothing that anybody relies on.
         node.inspect(|node| _ = block_on(node.leave()));
-        watched?;
-        if self.empty_only {
+        if watched? == Ending::Kept {
             return print(&format!(
                 "Disk {disk} is empty, and stays unused until `shoal remove-disk --cancel {disk}`\n"
             ));
@@ -116,14 +129,19 @@ impl RemoveDisk {
         found.with_context(|| format!("the volume has no disk {wanted:?}; `shoal disks` lists them"))
     }
 
-    fn watch(&self, disk: usize, mut ask: impl FnMut() -> Result<Status>) -> Result<()> {
+    fn watch(&self, disk: usize, mut ask: impl FnMut() -> Result<Status>) -> Result<Ending> {
         let (mut bar, mut wait) = (None, (None, 0));
         loop {
             let status =
                 ask().context("the removal goes on once the cluster is back; run this again then")?;
             let removal = match &status.removal {
-                _ if is_removed(&status, disk) => return Ok(()),
+                _ if is_removed(&status, disk) => return Ok(Ending::Removed),
                 Some(removal) if removal.leaving.disk == disk => removal,
+                // An earlier disk is still getting its tombstone, and the status has room for only one.
+                Some(removal) if removal.leaving.bytes_per_s == 0 => {
+                    std::thread::sleep(LOOK);
+                    continue;
+                }
                 _ => bail!("the removal of disk {disk} was cancelled"),
             };
             if let Some(left) = removal.bytes_left {
@@ -132,8 +150,8 @@ impl RemoveDisk {
                     || (Bar::of(format!("Moving {} off disk {disk}", ByteSize(left)), mebibytes(left)), left);
                 let (bar, all) = bar.get_or_insert_with(new);
                 bar.reach(mebibytes(all.saturating_sub(left)));
-                if left == 0 && self.empty_only {
-                    return Ok(());
+                if left == 0 && removal.leaving.is_kept {
+                    return Ok(Ending::Kept);
                 }
             }
             wait = (removal.waits_for.clone(), if wait.0 == removal.waits_for { wait.1 + 1 } else { 0 });

@@ -1,6 +1,8 @@
 //! `shoal store`: serves one disk over NBD.
 
+use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -65,6 +67,15 @@ impl Store {
         {
             bail!("{} is a link, and no copy; copy the disk with `cp -aL --sparse=always`", link.display());
         }
+        if config.copy.is_some() && shoal_cluster::original_of(&self.disk).is_some_and(|of| of != config.copy)
+        {
+            bail!(
+                "{0} leads to an original, and is no copy; copy the disk with `cp -aL --sparse=always`. \
+                 If its volume no longer needs it, delete {0}/{1}",
+                self.disk.display(),
+                shoal_cluster::ORIGINAL
+            );
+        }
         let mut daemon = Daemon::start("store", &self.daemon)?;
         let (env, _) = config.connect(Threads::serving())?;
         block_on(async {
@@ -83,6 +94,8 @@ impl Store {
                 let (store, witness) = (store.clone(), witness.clone());
                 async move { store.attend(&witness).await }
             });
+            let _marking =
+                env.start(Lane::Prompt, mark_once_led(env.clone(), store.clone(), self.disk.clone()));
             let (metered, dir) = (store.clone(), self.disk.clone());
             let _metrics =
                 self.daemon.serve_metrics(&env, "store", move |page| metrics::store(page, &metered, &dir));
@@ -127,5 +140,18 @@ impl Store {
             }
             (opened, _) => Ok(opened?),
         }
+    }
+}
+
+async fn mark_once_led(env: Env, store: shoal_store::Store, disk: PathBuf) {
+    // A backup may take the directory's path meanwhile.
+    let Some(dir) = disk.is_dir().then(|| File::open(&disk).ok()).flatten() else { return };
+    let copy = store.until_led().await;
+    let mark = move || {
+        let path = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
+        shoal_cluster::mark_original(&path, copy.as_deref())
+    };
+    if let Err(why) = env.blocking(mark).await {
+        tracing::warn!("can't mark {} as an original: {why:#}", disk.display());
     }
 }

@@ -144,10 +144,12 @@ impl Site {
     pub fn is_of(&self, dir: &Path) -> Result<bool> {
         Ok(self.inode == dir.metadata()?.ino()
             && self.path.as_ref().is_none_or(|path| *path == dir.to_string_lossy())
-            && self
-                .lock
-                .as_ref()
-                .is_none_or(|lock| identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock)))
+            && !self.is_copied_to(dir))
+    }
+
+    /// Whether `dir` is known to be another directory, and not the same under a new name.
+    pub fn is_copied_to(&self, dir: &Path) -> bool {
+        self.lock.as_ref().is_some_and(|lock| !identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock))
     }
 
     pub fn is_of_earlier_release(&self) -> bool {

@@ -209,6 +209,16 @@ impl Cluster {
                 link.display()
             );
         }
+        if site.is_copied_to(dir)
+            && matches!(kind, None | Some(ClaimKind::Copy(_)))
+            && let Some(disk) = (0..stores).map(|n| old.disk(n)).find(|it| crate::original_of(it).is_some())
+        {
+            bail!(
+                "the cluster was copied, but {} is still its original's disk. \
+                 If this is the original, give --claim latest. Otherwise copy the disk too",
+                disk.display()
+            );
+        }
         let outside = if stores > 0 || names_its_own { outside } else { plan.outside.clone() };
         let copy = match kind {
             Some(ClaimKind::Restore) => plan.copy.clone(),

@@ -104,6 +104,11 @@ pub trait Disk: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// For the leader: tells a further disk's store the address of the first's, which it asks for those after a restart.
+    async fn refer_to(&self, _first: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Why every call fails from now on, if that is known.
     fn failure(&self) -> Option<Error> {
         None

@@ -186,10 +186,12 @@ pub enum Control {
     Claim(Option<u64>, Claim),
     /// Asks whether the disk would take a claim of the copy with this name. It changes nothing.
     MayBecomeCopy(String),
-    /// From the leader: refuse these keys for good.
+    /// From the leader: refuse these keys for good. Since protocol 17, anybody may give none, to hear which are refused.
     Revoke(Vec<KeyId>),
     /// For a further disk that a claim has replaced. Since protocol 17.
     Close,
+    /// From the leader to a further disk: the address of the first. Since protocol 17.
+    FirstStore(String),
 }
 
 /// The reply to a [`Control`], and to a flush.

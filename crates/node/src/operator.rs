@@ -83,20 +83,24 @@ pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patienc
     give_order(env, &Volume::open(devices, Access::Observer, 0).await?, order, patience).await
 }
 
-/// Like [`order`], for a key's name or id. It needs only the first disk, since a lost machine may have been another's store.
-pub async fn revoke_key(env: &Env, devices: &[Arc<dyn Device>], key: &str, patience: Duration) -> Result<()> {
+/// Enough of the volume to find its leader, whichever other stores are down.
+async fn first_disk(devices: &[Arc<dyn Device>]) -> Result<Volume> {
     let if_first = async |device: &Arc<dyn Device>| {
         let disk = device.open(Access::Observer).await.ok()?;
         let label = read_label(&*disk).await.ok()?.ok().filter(|label| label.index == 0)?;
         Some(Volume::new(vec![(disk, label)], 0))
     };
     let opened = FuturesUnordered::from_iter(devices.iter().map(if_first));
-    let volume = match opened.filter_map(std::future::ready).next().await {
-        Some(volume) => volume,
-        None => Volume::open(devices, Access::Observer, 0).await?,
-    };
+    match opened.filter_map(std::future::ready).next().await {
+        Some(volume) => Ok(volume),
+        None => Ok(Volume::open(devices, Access::Observer, 0).await?),
+    }
+}
+
+/// Like [`order`], for a key's name or id. It needs only the first disk, since a lost machine may have been another's store.
+pub async fn revoke_key(env: &Env, devices: &[Arc<dyn Device>], key: &str, patience: Duration) -> Result<()> {
     let order = KeyOrder::Revoke { key: key.into(), asker: env.own_key() };
-    give_order(env, &volume, Order::Keys(order), patience).await
+    give_order(env, &first_disk(devices).await?, Order::Keys(order), patience).await
 }
 
 pub async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Duration) -> Result<()> {
@@ -119,7 +123,7 @@ pub async fn give_order(env: &Env, volume: &Volume, order: Order, patience: Dura
 
 /// The leader's account of each disk. It outlasts failovers, for about `patience`.
 pub async fn disks(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Result<Vec<DiskReport>> {
-    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
+    let (volume, until) = (first_disk(devices).await?, env.now() + patience);
     loop {
         match session::greet(env, &volume, patience, || Purpose::Disks).await.map(|greeted| greeted.greeting)
         {

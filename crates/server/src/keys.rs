@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use shoal_disk::{Result, Volume};
+use shoal_disk::{Disk, Result, Volume};
 use shoal_env::Env;
 use shoal_format::features::KEYS;
 use shoal_format::machine_keys::{KeyChange, KeyId, KeyOrder, check_name};
@@ -59,10 +59,9 @@ impl KeyKeeper {
         loop {
             let (known, told) = (revocations.all(), disks());
             let spreading = async {
-                let telling = self
-                    .volume
-                    .disks()
-                    .map(async |disk| disk.revoke(&known).await.map(|all| revocations.add(all)));
+                let telling =
+                    self.volume.disks().enumerate().map(|(index, disk)| self.tell(index, &**disk, &known));
+                let telling = Vec::from_iter(telling);
                 futures::try_join!(try_join_all(telling), self.record(&known).map(Ok))?;
                 while disks() == told {
                     self.env.sleep(self.settings.heartbeat / 4).await;
@@ -75,6 +74,11 @@ impl KeyKeeper {
                 spread = spreading => spread?,
             }
         }
+    }
+
+    async fn tell(&self, index: usize, disk: &dyn Disk, known: &[KeyId]) -> Result<()> {
+        self.env.revocations().add(disk.revoke(known).await?);
+        if index == 0 { Ok(()) } else { disk.refer_to(self.volume.arbiter().name()).await }
     }
 
     pub async fn obey(&self, order: KeyOrder) -> Result<(), Objection> {

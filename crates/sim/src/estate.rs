@@ -4,6 +4,8 @@
 //! started on either of two stores' machines. Each file that is synced is remembered, and whoever serves a disk without
 //! one fails the run, unless an operator's claim has given that file up.
 
+mod added;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;

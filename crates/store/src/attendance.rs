@@ -5,6 +5,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use shoal_env::Instant;
+use shoal_format::release::Since;
 use shoal_format::witness::{Phase, Report, RollCall, Stance, WitnessId};
 
 use crate::gate::Link;
@@ -67,6 +68,7 @@ impl Attendance {
             past: state.past.clone(),
             written: state.written,
             reports: fresh.map(|(report, ..)| report.clone()).collect(),
+            originals: Since::default(),
         })
     }
 

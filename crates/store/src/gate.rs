@@ -23,7 +23,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::attendance::Attendance;
 use crate::rounds::Rounds;
-use crate::state::State;
+use crate::state::{Relatives, State};
 use crate::{Refusal, Shared};
 
 /// An answer waits no longer for a new leader. The link would begin to doubt the connection.
@@ -45,6 +45,9 @@ pub struct Gate {
     /// Raised after each step.
     pub changed: Signal,
     has_knocks: AtomicBool,
+    pub has_had_writer: AtomicBool,
+    /// Machines' keys wait while the first store is asked which are revoked.
+    pub is_asking_for_keys: AtomicBool,
 }
 
 /// A change that nobody may hear of until it is saved, and what is then done along with it.
@@ -53,6 +56,7 @@ type Step = (Box<dyn Fn(&mut State) + Send>, Box<dyn FnOnce(&mut Inner) + Send>)
 pub struct Inner {
     /// A change takes effect here at once, but its caller hears of it only when it is saved.
     pub state: State,
+    pub relatives: Relatives,
     pub attendance: Attendance,
     /// For the next save.
     step: Option<Step>,
@@ -132,13 +136,25 @@ impl Session {
 
 impl Gate {
     /// The disk is closed.
-    pub fn new(shared: &Arc<Shared>, state: State, keeps_roster: bool) -> Self {
+    pub fn new(shared: &Arc<Shared>, state: State, relatives: Relatives, keeps_roster: bool) -> Self {
         let phase = if state.rolled_back { Phase::Disproved } else { Phase::Vouching };
         let attendance = Attendance::new(phase, shared.env.random(), shared.env.now());
         let (step, has_been_led, links, live_links) = Default::default();
-        let (saves, lead_taken, stepping, changed, has_knocks) = Default::default();
-        let inner = Mutex::new(Inner { state, attendance, step, has_been_led, links, live_links });
-        Self { shared: shared.clone(), keeps_roster, inner, saves, lead_taken, stepping, changed, has_knocks }
+        let (saves, lead_taken, stepping, changed, has_knocks, has_had_writer, is_asking_for_keys) =
+            Default::default();
+        let inner = Mutex::new(Inner { state, relatives, attendance, step, has_been_led, links, live_links });
+        Self {
+            shared: shared.clone(),
+            keeps_roster,
+            inner,
+            saves,
+            lead_taken,
+            stepping,
+            changed,
+            has_knocks,
+            has_had_writer,
+            is_asking_for_keys,
+        }
     }
 
     /// Opens a disk that has no roster.
@@ -164,6 +180,9 @@ impl Gate {
             opened = attempt();
         }
         match opened {
+            Ok(_) if hello.access != Access::Observer && !self.has_had_writer.swap(true, SeqCst) => {
+                self.changed.raise()
+            }
             Err(Unwelcome::Fenced) => self.shared.env.mark(Mark::FencedIoRefused),
             Err(Unwelcome::RolledBack) => _ = self.save().await,
             _ => {}
@@ -241,7 +260,9 @@ impl Gate {
                     self.has_knocks.store(true, SeqCst);
                     return Ok(self.answer(false));
                 }
-                Control::TakeLead { address, .. } if address.len() > MAX_ADDRESS => {
+                Control::TakeLead { address, .. } | Control::FirstStore(address)
+                    if address.len() > MAX_ADDRESS =>
+                {
                     return Err(Refusal::Error(error::INVALID));
                 }
                 Control::TakeLead { term, address, seen, token } => {
@@ -252,6 +273,7 @@ impl Gate {
                     }
                     victims = inner.shut_out();
                 }
+                Control::Revoke(keys) if keys.is_empty() => revoked = self.shared.env.revocations().all(),
                 Control::Close if state.roster.is_some() => return Err(Refusal::Error(error::INVALID)),
                 Control::Close => {
                     tracing::warn!("a claim has put another disk in this one's place");
@@ -278,6 +300,7 @@ impl Gate {
                 }
                 Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
                 Control::ConfirmLead => state.lead.beat += 1,
+                Control::FirstStore(address) => inner.relatives.first_store = Some(address),
                 Control::Resign => state.lead.address = None,
                 Control::Admit(nodes) => state.admit(&nodes),
                 Control::Revoke(keys) => {
@@ -335,9 +358,9 @@ impl Gate {
     pub fn save(self: &Arc<Self>) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let gate = self.clone();
         self.saves.join(&self.shared.env, move || {
-            let (mut state, step, has_been_led) = {
+            let (mut state, relatives, step, has_been_led) = {
                 let mut inner = gate.inner.lock();
-                (inner.state.clone(), inner.step.take(), inner.has_been_led)
+                (inner.state.clone(), inner.relatives.clone(), inner.step.take(), inner.has_been_led)
             };
             let boot = state.past.now.boot;
             step.iter().for_each(|(change, _)| change(&mut state));
@@ -346,7 +369,7 @@ impl Gate {
             if has_been_led {
                 gate.shared.must(|medium| medium.raise_version())?;
             }
-            gate.shared.must(|medium| medium.save_state(&state.encode()))?;
+            gate.shared.must(|medium| medium.save_state(&state.encode(&relatives)))?;
             let inner = &mut *gate.inner.lock();
             if let Some((change, then)) = step {
                 change(&mut inner.state);

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_env::{Side, Stream};
 use shoal_format::codec;
@@ -56,6 +57,9 @@ pub async fn negotiate(
             option::STARTTLS if needs_tls => {
                 send(&mut stream, &ack).await?;
                 ((stream, key), needs_tls) = (shared.env.authenticate(stream, Side::Server).await?, false);
+                gate.changed
+                    .when(|| key.is_none() || is_local || !gate.is_asking_for_keys.load(SeqCst))
+                    .await;
                 continue;
             }
             option::STARTTLS => say(reply::POLICY, b"TLS is off, or on already"),

@@ -17,10 +17,12 @@ mod handshake;
 mod medium;
 mod offline;
 mod opening;
+mod revoked;
 mod rounds;
 mod state;
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -109,7 +111,7 @@ impl Store {
 
     async fn start(env: &Env, medium: Arc<dyn Medium>, keeps_roster: bool) -> io::Result<Self> {
         let (disk, starting) = (env.random(), medium.clone());
-        let state = env.blocking(move || State::find(&*starting, disk)).await?;
+        let (state, relatives) = env.blocking(move || State::find(&*starting, disk)).await?;
         env.revocations().add(state.revoked.iter().copied());
         let shared = Arc::new(Shared {
             earlier_release: EarlierRelease::new(&*medium),
@@ -121,7 +123,7 @@ impl Store {
             traffic: Mutex::default(),
             flushes: Mutex::default(),
         });
-        let gate = Arc::new(Gate::new(&shared, state, keeps_roster));
+        let gate = Arc::new(Gate::new(&shared, state, relatives, keeps_roster));
         let store = Self { data: Arc::new(Data::new(&shared, &gate)), gate, shared };
         if keeps_roster && store.gate.roll_call().is_none_or(|call| call.roster.members.is_empty()) {
             store.close_if_first().await.map_err(io::Error::other)?;
@@ -155,6 +157,13 @@ impl Store {
         self.shared.declared_copy.get_or_init(|| name.into());
     }
 
+    /// Returns once a leader or a node has opened the disk, with the name of the copy that it belongs to.
+    pub async fn until_led(&self) -> Option<String> {
+        self.gate.changed.when(|| self.gate.has_had_writer.load(SeqCst)).await;
+        let copy = self.gate.inner.lock().state.copy.clone();
+        self.shared.declared_copy.get().cloned().or(copy.map(|copy| copy.name))
+    }
+
     async fn failure(&self) -> io::Error {
         let failure = self.shared.failed.until(|| self.shared.failure.get()).await;
         io::Error::new(failure.kind(), failure.to_string())
@@ -172,6 +181,7 @@ impl Store {
     /// Serves until it is dropped, which ends its connections, or until the medium fails.
     pub async fn serve(&self, mut listener: Box<dyn Listener>) -> io::Error {
         self.shared.earlier_release.start_listening(self.shared.env.now());
+        let _asking = revoked::catch_up(self);
         let serving =
             shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream, false));
         tokio::select! {

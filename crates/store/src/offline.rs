@@ -24,7 +24,7 @@ pub async fn read_only(env: &Env, dir: &Path) -> io::Result<Arc<dyn Device>> {
     let (name, dir) = (dir.display().to_string(), dir.to_owned());
     let opening = env.blocking(move || {
         let files = Files::open_read_only(&dir)?;
-        let mut state = State::load(&files)?.unwrap_or_default();
+        let (mut state, _) = State::load(&files)?.unwrap_or_default();
         // Nothing has been written, so this only gives the count.
         state.past.now.flushes = files.flush()?;
         Ok::<_, io::Error>((Arc::new(state), Arc::new(files)))

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shoal_env::Lane;
 use shoal_format::VolumeId;
+use shoal_format::release::Since;
 use shoal_format::reservation::Answer;
 use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Report, RollCall, Roster, Signing, Stance, Step};
 
@@ -19,7 +20,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 impl Gate {
     pub fn roll_call(&self) -> Option<RollCall> {
         let inner = self.inner.lock();
-        inner.attendance.call(&inner.state, self.shared.env.now())
+        let call = inner.attendance.call(&inner.state, self.shared.env.now())?;
+        Some(RollCall { originals: Since(inner.relatives.originals.clone()), ..call })
     }
 
     pub async fn attend(
@@ -127,12 +129,15 @@ impl Gate {
             match (gate.roll_call(), round) {
                 (Some(call), Some(round)) if call.round == round => {
                     let Ok(mut signing) = call.allow(&claim) else { return Ok(false) };
-                    if claim.kind == ClaimKind::Restore {
+                    if claim.kind == ClaimKind::Restore || claim.kind.overrules() && claim.kind.copy(None) == call.copy.as_ref() {
                         // Mounts may know of claims that no witness here does, and a restore is to overrule those too.
                         // A wrong clock only leaves such mounts refusing the disk.
                         let seconds = gate.shared.env.wall_time().0 / 1_000_000_000;
                         let seconds = u32::try_from(seconds).unwrap_or(0).into();
                         signing.roster.timeline = signing.roster.timeline.max(seconds);
+                    }
+                    if matches!(claim.kind, ClaimKind::Copy(_)) && call.copy.is_none() {
+                        gate.inner.lock().relatives.originals = call.roster.members;
                     }
                     tracing::warn!(claim = ?claim.kind, "an operator has claimed the disk");
                     gate.start(round, signing).await.map(|()| true)

@@ -1,9 +1,9 @@
 //! What a store keeps besides sectors: the lead, the admissions, the fences, the revoked keys, its own history, and its roster.
 //!
 //! It is saved whole, as two copies that each fill whole sectors:
-//! the checksum of the rest (`u64`, XXH3), then [`State`] in `postcard`, then zeros.
+//! the checksum of the rest (`u64`, XXH3), then [`State`] and [`Relatives`] in `postcard`, then zeros.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -52,6 +52,15 @@ pub struct State {
     found: Progress,
 }
 
+/// What a store knows of other machines. Release 0.2.0 passes over this, and drops it as it saves.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Relatives {
+    /// For a further disk: where the last leader reached the first disk's store.
+    pub first_store: Option<String>,
+    /// See [`RollCall::originals`](shoal_format::witness::RollCall::originals).
+    pub originals: BTreeMap<WitnessId, Member>,
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum SinceClaim {
     /// Or it has never been claimed as a copy.
@@ -65,19 +74,19 @@ enum SinceClaim {
 
 impl State {
     /// Loads the state, as of the end of the last boot. It saves nothing. `disk` must be random.
-    pub fn find(medium: &dyn Medium, disk: u64) -> io::Result<Self> {
+    pub fn find(medium: &dyn Medium, disk: u64) -> io::Result<(Self, Relatives)> {
         let flushes = medium.flush()?;
-        let mut state = match Self::load(medium)? {
+        let (mut state, relatives) = match Self::load(medium)? {
             Some(state) => state,
             None if flushes == 0 => {
                 let now = Progress { disk, ..Progress::default() };
-                Self { past: Past { now, boots: Vec::new() }, ..Self::default() }
+                (Self { past: Past { now, boots: Vec::new() }, ..Self::default() }, Relatives::default())
             }
             None => return Err(damaged("missing")),
         };
         state.past.now.flushes = flushes;
         state.found = state.past.now;
-        Ok(state)
+        Ok((state, relatives))
     }
 
     /// `boot_id` must be random.
@@ -130,24 +139,24 @@ impl State {
         }
     }
 
-    pub fn load(medium: &dyn Medium) -> io::Result<Option<Self>> {
+    pub fn load(medium: &dyn Medium) -> io::Result<Option<(Self, Relatives)>> {
         medium.load_state()?.map(|bytes| Self::decode(&bytes).ok_or_else(|| damaged("damaged"))).transpose()
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let mut copy = codec::encode_onto(self, vec![0; 8]);
+    pub fn encode(&self, relatives: &Relatives) -> Vec<u8> {
+        let mut copy = codec::encode_onto(&(self, relatives), vec![0; 8]);
         copy.resize(copy.len().next_multiple_of(SECTOR as usize), 0);
         let checksum = xxh3_64(&copy[8..]);
         copy[..8].copy_from_slice(&checksum.to_le_bytes());
         copy.repeat(2)
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    fn decode(bytes: &[u8]) -> Option<(Self, Relatives)> {
         <[_; 2]>::from(bytes.split_at(bytes.len() / 2)).into_iter().find_map(|copy| {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
             // An earlier release's ends sooner. Fields are only ever added, so it can read ours too.
-            Some(codec::decode_front(&[rest, &[0; 6]].concat(), "store state").ok()?.0)
+            Some(codec::decode_front(&[rest, &[0; 8]].concat(), "store state").ok()?.0)
         })
     }
 

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use shoal_env::{Env, Stream};
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{MAX_ADDRESS, SECTOR};
 use shoal_format::machine_keys::KeyId;
 use shoal_format::nbd::{MAX_REQUEST, command};
 use shoal_format::release::Release;
@@ -166,6 +166,10 @@ impl NbdDisk {
         }
     }
 
+    fn speaks(&self, protocol: u32) -> bool {
+        self.store.env.release().common_protocol(&self.store.release.lock()) >= Some(protocol)
+    }
+
     async fn ask(&self, control: Control) -> Result<Answer> {
         Ok(codec::decode(&self.control.call(Call::control(&control)).await?, "answer from the store")?)
     }
@@ -196,6 +200,13 @@ impl Disk for NbdDisk {
 
     async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
         Ok(self.ask(Control::Revoke(keys.into())).await?.revoked)
+    }
+
+    async fn refer_to(&self, first: &str) -> Result<()> {
+        if self.speaks(17) && !crate::is_rbd(first) && first.len() <= MAX_ADDRESS {
+            self.ask(Control::FirstStore(first.into())).await?;
+        }
+        Ok(())
     }
 
     fn failure(&self) -> Option<Error> {
@@ -282,8 +293,7 @@ impl Disk for NbdDisk {
     }
 
     async fn close(&self) -> Result<()> {
-        let protocol = self.store.env.release().common_protocol(&self.store.release.lock());
-        if protocol < Some(17) {
+        if !self.speaks(17) {
             return Err(self
                 .store
                 .failed("the claim replaces this disk; stop its store, and give the claim again"));

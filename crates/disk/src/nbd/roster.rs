@@ -63,9 +63,7 @@ impl NbdDisk {
     /// Fails if the claim is of a new copy, and the store wasn't started as that copy's.
     pub(super) async fn refuse_original(&self, claim: &Claim) -> Result<()> {
         let ClaimKind::Copy(copy) = &claim.kind else { return Ok(()) };
-        if self.copy.as_ref().is_some_and(|present| present.id == copy.id)
-            && self.store.release.lock().protocol >= 17
-        {
+        if self.copy.as_ref().is_some_and(|present| present.id == copy.id) && self.speaks(17) {
             return self.refuse_undeclared(Some(copy));
         }
         if self.ask(Control::MayBecomeCopy(copy.name.clone())).await?.yes {

@@ -165,6 +165,10 @@ impl Handle {
 #[deny(clippy::missing_trait_methods)]
 impl Disk for Handle {
     fn name(&self) -> &str {
+        // Or a status could find the removal over, and the disk still there.
+        if !self.is_removed() {
+            self.close_if_removed();
+        }
         self.removed.get().unwrap_or(&self.name)
     }
 
@@ -182,6 +186,11 @@ impl Disk for Handle {
 
     async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
         Ok(pass_on!(self.revoke(keys)).unwrap_or_default())
+    }
+
+    async fn refer_to(&self, first: &str) -> Result<()> {
+        pass_on!(self.refer_to(first));
+        Ok(())
     }
 
     fn failure(&self) -> Option<Error> {

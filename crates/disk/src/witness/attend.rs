@@ -60,14 +60,22 @@ impl Inner {
         if !report.is_for(call.next_copy()) {
             return Ok(());
         }
+        let former = || self.notebook.former_notes(volume, call.past.now.disk, &post.store);
         report.stance = match &call.phase {
             Phase::Signing(signing) if !signing.roster.members.contains_key(&report.id) => Stance::Unknown,
             Phase::Signing(_) | Phase::Open => self.sign(call, post)?,
             Phase::Vouching if call.upgrade.is_some() => {
-                let former = self.notebook.former_notes(volume, call.past.now.disk, &post.store);
+                let former = former();
                 let stance = former.amend(call.stance(&notes), &call.past);
                 report.written = former.written().filter(|_| stance == Stance::Vouches);
                 stance
+            }
+            Phase::Vouching
+                if call.roster.timeline == 0
+                    && !call.stance(&notes).objects()
+                    && former().object_here(&call.past) =>
+            {
+                Stance::Doubts
             }
             Phase::Vouching | Phase::Disproved => call.stance(&notes),
         };

@@ -12,6 +12,7 @@ use super::{
     Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, advice_for,
     old_disk, why_other_line,
 };
+use crate::release::Since;
 use crate::reservation::{Progress, Written};
 
 /// The first formats whose servers, and whose stores, kept notes.
@@ -32,6 +33,8 @@ pub struct RollCall {
     pub written: Option<Written>,
     /// From the processes that are attending.
     pub reports: Vec<Report>,
+    /// For a copy: the members that the volume had. A claim that puts the copy in its place needs those.
+    pub originals: Since<17, BTreeMap<WitnessId, Member>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,8 +227,16 @@ impl RollCall {
 
     /// The members that haven't answered.
     pub fn absent(&self) -> impl Iterator<Item = (WitnessId, &Member)> {
-        let is_present = |id| self.present(self.next_copy()).any(|report| report.id == id);
-        self.roster.members.iter().map(|(id, member)| (*id, member)).filter(move |(id, _)| !is_present(*id))
+        self.absent_among(&self.roster.members, self.next_copy())
+    }
+
+    fn absent_among<'a>(
+        &'a self,
+        members: &'a BTreeMap<WitnessId, Member>,
+        copy: Option<&'a Fork>,
+    ) -> impl Iterator<Item = (WitnessId, &'a Member)> {
+        let is_present = move |id| self.present(copy).any(|report| report.id == id);
+        members.iter().map(|(id, member)| (*id, member)).filter(move |(id, _)| !is_present(*id))
     }
 
     /// What is to be signed for `claim`, or why it is refused. Those who are present become the roster.
@@ -254,15 +265,18 @@ impl RollCall {
                 return Err(advice_for(copy, why));
             }
         }
-        // The members of another line know nothing of this one.
-        if Line::of(self.roster.volume, copy) == self.line() {
-            let is_named = |id: WitnessId, member: &Member| {
-                without.iter().any(|name| *name == member.name || *name == id.to_string())
-            };
-            if self.absent().any(|(id, member)| !is_named(id, member)) {
-                let verb = if kind.overrules() { "restore" } else { "latest" };
-                return Err(advice_for(copy, self.waiting_for_absent(verb)));
-            }
+        let absent = match copy {
+            _ if Line::of(self.roster.volume, copy) == self.line() => Vec::from_iter(self.absent()),
+            None => Vec::from_iter(self.absent_among(&self.originals.0, None)),
+            // Nobody knows anything of a new copy.
+            Some(_) => Vec::new(),
+        };
+        let is_named = |(id, member): &(WitnessId, &Member)| {
+            without.iter().any(|name| *name == member.name || *name == id.to_string())
+        };
+        if !absent.iter().all(is_named) {
+            let verb = if kind.overrules() { "restore" } else { "latest" };
+            return Err(advice_for(copy, waiting_for(&absent, verb)));
         }
         let timelines = present.clone().map(|report| report.timeline);
         let timeline = timelines.fold(self.roster.timeline, u64::max).saturating_add(1);
@@ -310,7 +324,9 @@ impl RollCall {
                 let late = members.iter().filter(|(id, _)| !self.says(**id, &Stance::Signed));
                 closed(&format!("waiting for {} to sign", list(late.map(|(id, member)| (*id, member)))))
             }
-            _ if self.absent().next().is_some() => closed(&self.waiting_for_absent("latest")),
+            _ if self.absent().next().is_some() => {
+                closed(&waiting_for(&Vec::from_iter(self.absent()), "latest"))
+            }
             _ if self.awaits_claim().is_some() => closed(self.awaits_claim().unwrap_or_default()),
             _ if self.upgrade.is_some() && !self.can_sign(&ClaimKind::Latest) => {
                 closed("it is from an earlier release, and waits for a server of this one")
@@ -328,16 +344,16 @@ impl RollCall {
         (self.phase == Phase::Disproved)
             .then(|| old_disk("it was rolled back, and lacks writes that were acknowledged"))
     }
+}
 
-    fn waiting_for_absent(&self, verb: &str) -> String {
-        let flags = String::from_iter(self.absent().map(|(_, member)| format!(" --without {}", member.name)));
-        let (them, they_are) = if self.absent().count() > 1 { ("them", "they are") } else { ("it", "it is") };
-        let proviso = if verb == "latest" { " and this is the latest disk" } else { "" };
-        format!(
-            "waiting for {}. Start {them}. If {they_are} gone for good{proviso}: shoal claim {verb}{flags}",
-            list(self.absent())
-        )
-    }
+fn waiting_for(absent: &[(WitnessId, &Member)], verb: &str) -> String {
+    let flags = String::from_iter(absent.iter().map(|(_, member)| format!(" --without {}", member.name)));
+    let (them, they_are) = if absent.len() > 1 { ("them", "they are") } else { ("it", "it is") };
+    let proviso = if verb == "latest" { " and this is the latest disk" } else { "" };
+    format!(
+        "waiting for {}. Start {them}. If {they_are} gone for good{proviso}: shoal claim {verb}{flags}",
+        list(absent.iter().copied())
+    )
 }
 
 fn list<'a>(members: impl Iterator<Item = (WitnessId, &'a Member)>) -> String {

@@ -132,19 +132,30 @@ pub struct FormerPlace {
     pub is_here: bool,
 }
 
+impl FormerPlace {
+    fn objects(&self, past: &Past) -> bool {
+        self.is_replaced || self.notes.stance(0, 0, past).objects()
+    }
+}
+
 impl FormerNotes {
     /// For a disk that has no roster yet. `stance` is that of the present release's notes.
     pub fn amend(&self, stance: Stance, past: &Past) -> Stance {
-        let objects = |place: &FormerPlace| place.is_replaced || place.notes.stance(0, 0, past).objects();
         let vouches =
             |place: &FormerPlace| place.is_here && place.notes.stance(0, 0, past) == Stance::Vouches;
-        match self.places.iter().filter(|place| objects(place)).count() {
+        match self.places.iter().filter(|place| place.objects(past)).count() {
             _ if stance.objects() => stance,
             0 if self.places.iter().any(vouches) => Stance::Vouches,
             0 => stance,
             count if count == self.places.len() && self.is_complete => Stance::SawMore,
             _ => Stance::Doubts,
         }
+    }
+
+    /// For a disk that has a roster, and has never been claimed. They didn't object when it got that, so if they do now, the
+    /// earlier release has since gone on with another copy.
+    pub fn object_here(&self, past: &Past) -> bool {
+        self.places.iter().any(|place| place.is_here && place.objects(past))
     }
 
     /// How far the journal must reach.

@@ -137,6 +137,9 @@ impl Remover {
             holder.map(|member| format!("{:?} to give back its space", member.name)),
             named_snapshot(state)
                 .map(|name| format!("snapshot {name:?} to be deleted, if that holds the rest")),
+            state.snapshots().live().any(|it| it.is_temporary()).then(|| {
+                "each `shoal changes`, `backup` or `check` to end, if its temporary snapshot holds the rest".into()
+            }),
         ];
         // A little of what a snapshot holds can still be resting, and is then counted as free.
         let is_done = leaving.is_kept && bytes_left == Some(0);

@@ -203,6 +203,9 @@ async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
     // So that a server knows to ask this disk whether it is old, before it takes the lead.
     adder.notes.write_now(&adder.published).await?;
     disk.admit(&open).await?;
+    if adder.env.has_keys() {
+        disk.refer_to(adder.volume.arbiter().name()).await?;
+    }
     adder.journal.append(Record::DiskAdded { space }).await?;
     adder.allocator.deposit(space);
     if adder.journal.sizes().is_read_only && adder.allocator.has_reserve_and(0) {

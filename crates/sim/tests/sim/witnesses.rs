@@ -1,6 +1,7 @@
 //! Which disk is the volume: the stories of known bugs, and random histories. The estate judges every disk that is served.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -8,6 +9,7 @@ use shoal_format::Incarnation;
 use shoal_format::witness::ClaimKind::{self, Latest, Restore};
 use shoal_format::witness::Fork;
 use shoal_sim::estate::{DISKS, DRILL, Estate, SERVERS, STORES};
+use shoal_store::Memory;
 
 use super::*;
 
@@ -287,6 +289,69 @@ fn no_history_serves_a_disk_that_lacks_a_sync() {
         assert_eq!(Estate::run(seed, async |it| wander(it, &tally).await).failure, None, "under seed {seed}");
     }
     assert!(tally.iter().all(|count| count.get() > 50), "served, refused and claimed: {tally:?}");
+}
+
+/// Each disk is added at the same address. The first disk is 0, its backup 1, and 2 is for trying that beside a later disk.
+async fn add_remove_and_restore(it: &Estate, [removed, restored, mixed]: &[Cell<u64>; 3]) {
+    let mut random = it.world.random();
+    let copy = |medium: &Option<Arc<Memory>>| medium.as_deref().map(|it| Arc::new(it.clone().lose_power(0)));
+    let claim = async |disk, added: &Option<Arc<Memory>>| {
+        it.serve_added(added.as_ref());
+        it.start_store(S, disk);
+        it.start_server(A, S, None);
+        it.world.sleep(SECOND).await;
+        it.claim(S, Restore, None).await == Some(Ok(()))
+    };
+    let (mut added, mut backup, mut is_same_disk) = (None, None, false);
+    serve(it, S, 0, A, None).await;
+    for _ in 0..12 {
+        let step = random.random_range(0..5);
+        if step > 1 {
+            it.strike_all(Blow::Kill);
+            it.serve_added(None);
+        }
+        match step {
+            0 | 1 if added.is_none() => (added, is_same_disk) = (Some(it.add_disk(S).await), false),
+            0 => {
+                it.remove_disk(S).await;
+                (added, is_same_disk) = (None, false);
+                removed.update(|count| count + 1);
+            }
+            2 => {
+                it.copy(1, 0);
+                (added, is_same_disk) = (copy(&backup), backup.is_some());
+                assert!(claim(0, &added).await, "a whole backup is refused");
+                restored.update(|count| count + 1);
+            }
+            3 if is_same_disk => {
+                it.copy(1, 2);
+                assert!(!claim(2, &added).await, "disks of two moments are taken");
+                it.serve_added(added.as_ref());
+                serve(it, S, 0, A, None).await;
+                mixed.update(|count| count + 1);
+            }
+            3 | 4 => {
+                it.copy(0, 1);
+                (backup, is_same_disk) = (copy(&added), added.is_some());
+                it.serve_added(added.as_ref());
+                serve(it, S, 0, A, None).await;
+            }
+            _ => {}
+        }
+        it.must_serve(S, None).await;
+        it.world.sleep(NOTED).await;
+    }
+}
+
+#[test]
+fn claims_cover_the_disks_that_were_added_and_removed() {
+    shoal_sim::show_logs("off");
+    let tally = Default::default();
+    for seed in seeds(20) {
+        let outcome = Estate::run(seed, async |it| add_remove_and_restore(it, &tally).await);
+        assert_eq!(outcome.failure, None, "under seed {seed}");
+    }
+    assert!(tally.iter().all(|count| count.get() > 1), "removed, restored and mixed: {tally:?}");
 }
 
 /// New ones in a soak.

@@ -14,7 +14,7 @@
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -329,8 +329,16 @@ impl Medium for Files {
 /// Whoever names such a place means a device. `/dev/shm` is known to be memory, and is chosen for that.
 fn is_among_devices(path: &Path) -> bool {
     let path = std::path::absolute(path).unwrap_or_default();
-    let existing = path.ancestors().find_map(|above| above.canonicalize().ok());
-    existing.is_some_and(|place| place.starts_with("/dev") && !place.starts_with("/dev/shm"))
+    // Step by step, since `..` may climb out of a directory that is yet to be made.
+    let mut place = PathBuf::new();
+    for step in path.components() {
+        match step {
+            Component::ParentDir => _ = place.pop(),
+            _ => place.push(step),
+        }
+        place = place.canonicalize().unwrap_or(place);
+    }
+    place.starts_with("/dev") && !place.starts_with("/dev/shm")
 }
 
 /// From the file `disk`. `None` if that is damaged. It has no checksum, so only `state` can tell of a newer layout.

@@ -1,0 +1,11 @@
+# F611: a store that missed a revocation admitted the key until a server led
+
+**How it showed.** It was found by an independent test of restores. A key was revoked while an added store was down. That store came back with no server running, and served the key.
+
+**Cause.** Only a leader told it.
+
+**Fix.** The leader gives each further store the first one's address. After a start it asks there, and machines' keys wait for the answer. Refusing them until a leader has spoken was rejected: a server with such a key needs the disk before it can lead.
+
+**Test.** The trial `returning-store-admits-a-revoked-key`.
+
+**Cost.** Further stores dial the first. If that doesn't answer within 2 s, the key is admitted until it or a leader does.
