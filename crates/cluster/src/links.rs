@@ -17,7 +17,8 @@ pub fn mark_original(dir: &Path, copy: Option<&str>) -> io::Result<()> {
         return Ok(());
     }
     let text = format!("{}\n{}", identity::of(dir)?, copy.unwrap_or_default());
-    let mut file = crate::files().mode(0o600).write(true).create(true).truncate(true).open(dir.join(ORIGINAL))?;
+    let mut file =
+        crate::files().mode(0o600).write(true).create(true).truncate(true).open(dir.join(ORIGINAL))?;
     file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
 }
 

@@ -129,7 +129,9 @@ impl Gate {
             match (gate.roll_call(), round) {
                 (Some(call), Some(round)) if call.round == round => {
                     let Ok(mut signing) = call.allow(&claim) else { return Ok(false) };
-                    if claim.kind == ClaimKind::Restore || claim.kind.overrules() && claim.kind.copy(None) == call.copy.as_ref() {
+                    if claim.kind == ClaimKind::Restore
+                        || claim.kind.overrules() && claim.kind.copy(None) == call.copy.as_ref()
+                    {
                         // Mounts may know of claims that no witness here does, and a restore is to overrule those too.
                         // A wrong clock only leaves such mounts refusing the disk.
                         let seconds = gate.shared.env.wall_time().0 / 1_000_000_000;

@@ -147,6 +147,10 @@ impl Snapshotter {
         if schedule.is_empty() {
             return std::future::pending().await;
         }
+        // A volume that is being upgraded is read-only at first.
+        while self.journal.sizes().is_read_only {
+            self.env.sleep(self.settings.heartbeat).await;
+        }
         // Each period is tried once, so that one which an operator deletes doesn't come back.
         let mut tried = BTreeMap::new();
         loop {

@@ -280,6 +280,7 @@ impl Round {
     }
 
     fn add_lines(&mut self, viewer: &Viewer, delta: &Delta, [old, new]: &[Version; 2]) {
+        let has_long_items = self.sides.iter().any(|side| side.has_long_items);
         let (ino, round, matches) =
             (delta.ino, self.number, viewer.query.filter.as_ref().map(|_| new.matches));
         let mut add = |kind, contents, links: [Option<&Link>; 2]| {
@@ -287,8 +288,11 @@ impl Round {
             self.unspelled.push_back(Line { change, links: links.map(Option::<&Link>::cloned) });
         };
         let mut gone = old.links.iter().filter(|link| new.links.binary_search(link).is_err());
-        let change =
-            old.inode.as_ref().zip(new.inode.as_ref()).and_then(|both| delta.modification(viewer, both));
+        let change = old
+            .inode
+            .as_ref()
+            .zip(new.inode.as_ref())
+            .and_then(|both| delta.modification(viewer, both, has_long_items));
         for link in &new.links {
             if old.links.binary_search(link).is_err() {
                 let Some(former) = gone.next() else {
@@ -305,13 +309,23 @@ impl Round {
 
 impl Delta {
     /// `None` if no more than its names have changed, and else whether its contents have.
-    fn modification(&self, viewer: &Viewer, (old, new): (&Inode, &Inode)) -> Option<bool> {
+    fn modification(
+        &self,
+        viewer: &Viewer,
+        (old, new): (&Inode, &Inode),
+        has_long_items: bool,
+    ) -> Option<bool> {
+        // An upgrade cuts long attributes and contents, and unlike any program it leaves `ctime` alone.
+        let may_be_cut = has_long_items && old.ctime == new.ctime;
         // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
         let is_elsewhere = self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES))
             || old.cold().and_then(Cold::offline) != new.cold().and_then(Cold::offline);
         // Releasing and staging move the data, and unlike any write they leave `ctime` alone.
         let is_only_moved = old.ctime == new.ctime && old.cold().or(new.cold()).is_some();
         let contents = (old.size, &old.inline) != (new.size, &new.inline) || is_elsewhere && !is_only_moved;
+        let contents = contents && !(may_be_cut && old.has_long_contents() != new.has_long_contents());
+        let has_new_xattrs = self.has_xattrs
+            || BTreeSet::from_iter(old.xattrs.iter()) != BTreeSet::from_iter(new.xattrs.iter());
         let has_new_time = match new.is_dir() {
             true if !viewer.query.directory_times => false,
             true => (old.mtime, old.ctime) != (new.mtime, new.ctime) || self.has_stamps,
@@ -320,8 +334,7 @@ impl Delta {
         let is_modified = contents
             || has_new_time
             || (old.mode, old.uid, old.gid, old.atime) != (new.mode, new.uid, new.gid, new.atime)
-            || self.has_xattrs
-            || BTreeSet::from_iter(old.xattrs.iter()) != BTreeSet::from_iter(new.xattrs.iter());
+            || has_new_xattrs && !may_be_cut;
         is_modified.then_some(contents)
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shoal_disk::Volume;
 use shoal_disk::recover::read_image;
 use shoal_format::catalog::Catalog;
+use shoal_format::features::SHORT_ITEMS;
 use shoal_format::filter::Stat;
 use shoal_format::inode::{ACCESS_ACL, Inode};
 use shoal_format::item::{Entry, Stamp};
@@ -40,6 +41,8 @@ pub struct Side {
     temporary: Option<Temporary>,
     pub volume: Volume,
     pub catalog: Arc<Catalog>,
+    /// It was made before an upgrade had cut them all.
+    pub has_long_items: bool,
     /// With each directory, all above it, up to the top or the root.
     dirs: BTreeMap<Ino, Directory>,
     /// About what those take.
@@ -70,9 +73,20 @@ impl Side {
 
     async fn read(Viewer { node, masks, .. }: &Viewer, snapshot: &Snapshot) -> Result<Self> {
         let volume = node.core.volume.clone();
-        let catalog = Arc::new(Box::pin(read_image(&volume, snapshot)).await?.0.catalog.retrying_damage());
+        let (state, _) = Box::pin(read_image(&volume, snapshot)).await?;
+        let has_long_items = !state.features.has(SHORT_ITEMS);
+        let catalog = Arc::new(state.catalog.retrying_damage());
         let (dirs, dir_bytes, hidden) = Default::default();
-        let side = Self { id: snapshot.id, temporary: None, volume, catalog, dirs, dir_bytes, hidden };
+        let side = Self {
+            id: snapshot.id,
+            temporary: None,
+            volume,
+            catalog,
+            has_long_items,
+            dirs,
+            dir_bytes,
+            hidden,
+        };
         Ok(Self { hidden: masks.hidden_in(&side).await?, ..side })
     }
 
