@@ -6,6 +6,6 @@
 
 **Fix.** With `--copy`, the disks must belong to that copy, and `restore` keeps them in it. Advice about a copy's disk has the flag. On Ceph a copy can't take the volume's place while that is led.
 
-**Test.** The trial `ceph-restoring-a-copy-closes-the-original`.
+**Test.** The trials `ceph-restoring-a-copy-closes-the-original` and `restoring-a-copy-as-advised`.
 
 **Cost.** To promote a copy, the claim's configuration must no longer have `copy`.

@@ -17,7 +17,7 @@ use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::witness::Labelled;
 use shoal_disk::{Access, Error, Volume};
 use shoal_env::{Env, Threads};
-use shoal_format::witness::{Role, why_other_line};
+use shoal_format::witness::{Role, RollCall, why_other_line};
 use shoal_server::Work;
 
 use crate::daemon::{self, Daemon, listen, reach_stores};
@@ -186,7 +186,11 @@ async fn if_slow<T>(env: &Env, tell: impl Fn(), work: impl Future<Output = T>) -
 /// Nothing is to be signed for a disk that the others give away. Disks that only a claim can open are left to that.
 async fn refuse_before_vouching(env: &Env, config: &Config, first: &Labelled) -> shoal_disk::Result<()> {
     let is_other_line = why_other_line(config.copy.as_deref(), first.disk.copy().as_ref()).is_some();
-    if is_other_line || first.disk.attend(None).await?.is_none_or(|call| !call.is_stuck()) {
+    let needs_our_word = |call: RollCall| {
+        let mut stores = call.reports.iter().filter(|report| report.member.role == Role::Store);
+        call.is_stuck() && stores.all(|store| store.is_for(call.copy.as_ref()))
+    };
+    if is_other_line || !first.disk.attend(None).await?.is_some_and(needs_our_word) {
         return Ok(());
     }
     let checking =

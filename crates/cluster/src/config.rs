@@ -148,6 +148,11 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
         loop {
             match env.timeout(3 * settings.leader_timeout, shoal_node::status(env, devices)).await {
                 Ok(Ok(status)) => return Ok(status),
+                // The further disks of an unclaimed copy let in only witnesses.
+                Ok(Err(shoal_node::Error::Disk(error @ shoal_disk::Error::Unreachable { .. }))) => {
+                    let closed = env.timeout(settings.leader_timeout, why_closed(devices)).await;
+                    bail!(closed.ok().flatten().unwrap_or_else(|| error.to_string()))
+                }
                 Ok(Err(shoal_node::Error::Disk(error))) => bail!(error),
                 Ok(Err(error)) => why = error.to_string(),
                 Err(_timed_out) => {}
@@ -186,13 +191,16 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
     bail!("can't reach a leader: {why}; check that a `shoal server` is running")
 }
 
+async fn why_closed(devices: &[Arc<dyn Device>]) -> Option<String> {
+    Labelled::first(devices).await.ok()?.why_closed().await.ok()?
+}
+
 /// Resolves, with the reason, if the first disk is closed for longer than its store's restart explains.
 async fn stays_closed(env: &Env, devices: &[Arc<dyn Device>]) -> String {
     let mut last = None;
     loop {
         env.sleep(Duration::from_secs(1)).await;
-        let asking = async { Labelled::first(devices).await?.why_closed().await };
-        match asking.await.ok().flatten() {
+        match why_closed(devices).await {
             Some(why) if last.as_ref() == Some(&why) => return why,
             why => last = why,
         }

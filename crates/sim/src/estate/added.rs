@@ -40,11 +40,16 @@ impl Estate {
     /// Removes that disk, and scraps it.
     pub async fn remove_disk(&self, store: Machine) {
         let env = self.outside.env();
-        let status =
-            async || shoal_node::status(&env, &devices(&env, store, None)).await.expect("a server leads");
+        let until = env.now() + 4 * PATIENCE;
+        let status = async || loop {
+            match shoal_node::status(&env, &devices(&env, store, None)).await {
+                // A leader steps aside once before it fences its only node.
+                Err(shoal_node::Error::NoLeader(_)) if env.now() < until => env.sleep(RETRY).await,
+                status => break status.expect("a server leads"),
+            }
+        };
         let leaving = Leaving { disk: status().await.disks.len() - 1, bytes_per_s: 1 << 30, is_kept: false };
         self.order(store, Order::RemoveDisk(leaving)).await;
-        let until = env.now() + 4 * PATIENCE;
         while let Some(removal) = status().await.removal {
             assert!(env.now() < until, "the removal doesn't end: {removal:?}");
             env.sleep(RETRY).await;
