@@ -13,6 +13,7 @@ __all__ = ["Changes", "Conveyor", "Index", "Library", "PIECE", "QueryError", "Se
 _P = TypeVar("_P", covariant=True)
 
 __version__: str
+LAST_SYNC: int
 PIECE: int
 
 class QueryError(ValueError): ...

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import functools
 import multiprocessing.util
 import os
 import socket
@@ -14,15 +15,12 @@ from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING
 
 from ._contents import load
-from ._native import Index, Library, import_tags, order
+from ._native import LAST_SYNC, Index, Library, import_tags, order
 from ._values import Tags
 from ._volume import AnyPath, Files, Volume, skipping_existing
 
 if TYPE_CHECKING:
     from typing_extensions import Self
-
-#: How many seconds a node that was never closed may hold up the exit. A failover takes less.
-_LAST_SYNC = 10
 
 
 class Node(Volume[PurePosixPath]):
@@ -38,7 +36,7 @@ class Node(Volume[PurePosixPath]):
         self.config = Path(config)
         name = name or f"{socket.gethostname()}:python-{os.getpid()}"
         self._library = Library(config, name, (os.geteuid(), os.getegid(), _umask()), timeout)
-        self._last_sync = weakref.finalize(self, self._library.close, _LAST_SYNC)
+        self._last_sync = weakref.finalize(self, self._library.close, LAST_SYNC)
         # A worker forgets what was registered before it began, as while it imported the main module.
         multiprocessing.util.register_after_fork(self, Node._close_with_worker)
         if multiprocessing.parent_process():
@@ -48,10 +46,12 @@ class Node(Volume[PurePosixPath]):
         """A worker of `multiprocessing` may end by `os._exit`, and run no exit handlers but those of that module."""
         if _is_spawned():
             return
-        multiprocessing.util.Finalize(None, _after_other_threads, (self._last_sync,), exitpriority=-100)
+        # The finalizer itself does nothing once `atexit` has been through `weakref`.
+        close = functools.partial(self._library.close, LAST_SYNC)
+        multiprocessing.util.Finalize(None, _after_other_threads, (self._last_sync, close), exitpriority=-100)
         # A thread that outlasts the worker's target comes too late for those.
         if multiprocessing.util.is_exiting():
-            _LastThread(target=self._last_sync, daemon=False).start()
+            _LastThread(target=close, daemon=False).start()
 
     def __repr__(self) -> str:
         return f"shoal.Node({str(self.config)!r})"
@@ -148,9 +148,9 @@ class _LastThread(threading.Thread):
         super().run()
 
 
-def _after_other_threads(close: weakref.finalize[..., Node]) -> None:
+def _after_other_threads(finalizer: weakref.finalize[..., Node], close: Callable[[], None]) -> None:
     """Some versions of Python wait for a worker's threads only after its exit handlers. They may still need the node."""
-    if close.alive and threading.main_thread().is_alive():
+    if finalizer.alive and threading.main_thread().is_alive():
         _LastThread(target=close, daemon=False).start()
     else:
         close()

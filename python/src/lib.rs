@@ -13,6 +13,7 @@ mod exit;
 mod fork;
 mod import;
 mod joined;
+mod last_sync;
 mod library;
 mod operator;
 mod search;
@@ -48,4 +49,11 @@ mod _native {
     const __version__: &str = env!("CARGO_PKG_VERSION");
     #[pymodule_export]
     const PIECE: usize = crate::library::PIECE;
+    #[pymodule_export]
+    const LAST_SYNC: u64 = crate::last_sync::SECONDS;
+
+    #[pymodule_init]
+    fn init(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::last_sync::install()
+    }
 }

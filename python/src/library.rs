@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
 use shoal_cluster::{Config, state_dir};
-use shoal_env::{Env, Lane, Task, Threads};
+use shoal_env::{Lane, Task, Threads};
 use shoal_format::Ino;
 use shoal_node::{Aim, Error, FileType, Owner, Result};
 
@@ -19,6 +19,7 @@ use crate::conveyor::Conveyor;
 use crate::errors::{os_error, value_error};
 use crate::fork::{self, Unforked};
 use crate::joined::{Joined, Open, follow, split};
+use crate::last_sync;
 use crate::search::{Index, Way};
 use crate::text::{decode, relative, xattrs};
 use crate::wait::{Deadline, finish, in_background};
@@ -35,7 +36,7 @@ pub struct Library {
 enum Life {
     Open(Arc<Joined>),
     /// It goes on though whoever began it has been interrupted.
-    Leaving(Shared<Task<Result<()>>>, Env),
+    Leaving(Shared<Task<Result<()>>>, Arc<Joined>),
     Closed(Result<()>),
 }
 
@@ -65,8 +66,9 @@ impl Library {
     fn begin_leaving(&self) -> Option<Life> {
         let life = &mut *self.life.get().ok()?.lock().unwrap();
         if let Life::Open(joined) = life.clone() {
-            let env = joined.node.env().clone();
-            *life = Life::Leaving(env.start(Lane::Bulk, async move { joined.leave().await }).shared(), env);
+            let own = joined.clone();
+            let leaving = joined.node.env().start(Lane::Bulk, async move { own.leave().await });
+            *life = Life::Leaving(leaving.shared(), joined);
         }
         Some(life.clone())
     }
@@ -124,7 +126,10 @@ impl Library {
         let limit = (Deadline::after(timeout), "no leader answers; check that a `shoal server` is running");
         let (node, noting) =
             in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
-        Ok(Self::of(Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 }))
+        let library =
+            Self::of(Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 });
+        last_sync::owe(library.joined()?);
+        Ok(library)
     }
 
     /// For contents of at most a [`PIECE`].
@@ -240,11 +245,14 @@ impl Library {
     /// Syncs and leaves. A second call has the first one's outcome, and waits for that if need be. Does nothing in the child of a fork.
     /// The call with a `timeout` is nobody's, so it repeats no error.
     fn close(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
-        let limit =
-            (Deadline::after(timeout), "the cluster doesn't answer, so what wasn't synced may be lost");
+        let limit = (Deadline::after(timeout), last_sync::UNANSWERED);
         let outcome = match self.begin_leaving() {
-            Some(Life::Leaving(leaving, env)) => {
-                let outcome = in_background(py, &env, limit, leaving)?;
+            Some(Life::Leaving(leaving, joined)) => {
+                let waited = in_background(py, joined.node.env(), limit, leaving);
+                if waited.is_ok() || timeout.is_some() {
+                    last_sync::settle(&joined);
+                }
+                let outcome = waited?;
                 self.end(outcome.clone());
                 outcome
             }
