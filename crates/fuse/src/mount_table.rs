@@ -30,6 +30,8 @@ pub struct Entry {
     pub is_shoal: bool,
     /// The mount, or its whole file system.
     pub is_read_only: bool,
+    /// It has the option `sync` or `dirsync`.
+    pub is_synchronous: bool,
     _taken: Taken,
 }
 
@@ -69,9 +71,11 @@ fn parse(line: &[u8], budget: &Budget) -> Option<Entry> {
     let options = fields.next()?;
     let mut rest = fields.skip_while(|field| field != b"-");
     let is_shoal = rest.nth(1)?.ends_with(b".shoal");
-    let is_read_only = is_read_only(options) || rest.nth(1).is_some_and(is_read_only);
+    let of_all = rest.nth(1).unwrap_or_default();
+    let is_read_only = is_read_only(options) || is_read_only(of_all);
+    let is_synchronous = of_all.split(|&byte| byte == b',').any(|it| matches!(it, b"sync" | b"dirsync"));
     let _taken = budget.take(size_of::<Entry>() + root.capacity() + at.capacity());
-    Some(Entry { id, parent, device, root, at, is_shoal, is_read_only, _taken })
+    Some(Entry { id, parent, device, root, at, is_shoal, is_read_only, is_synchronous, _taken })
 }
 
 /// Spaces and backslashes are written as a backslash and three octal digits.

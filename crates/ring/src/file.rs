@@ -19,6 +19,8 @@ pub struct Cost {
     /// Of the commit's items and tags, as the node counts them.
     pub bytes: u64,
     pub sectors: u64,
+    /// The bytes that a quota may be charged: for a larger size, holes included, or for a file that changes hands.
+    pub growth: u64,
 }
 
 impl Cost {
@@ -29,17 +31,23 @@ impl Cost {
     /// An item that points to every sector that a leased file can have.
     const SPAN: u64 = 1400;
 
+    /// The fewest bytes that a call costs if it adds a file to some quota.
+    pub const FILE: u64 = Self::CALL + 2 * Self::ITEM;
+
     fn of_bytes(bytes: u64) -> Self {
         Self { bytes: Self::CALL + bytes, ..Self::default() }
     }
 
     pub fn plus(self, other: Self) -> Self {
         let (files, bytes) = (self.files + other.files, self.bytes + other.bytes);
-        Self { files, bytes, sectors: self.sectors + other.sectors }
+        Self { files, bytes, sectors: self.sectors + other.sectors, growth: self.growth + other.growth }
     }
 
     pub fn is_within(self, limit: Self) -> bool {
-        self.files <= limit.files && self.bytes <= limit.bytes && self.sectors <= limit.sectors
+        self.files <= limit.files
+            && self.bytes <= limit.bytes
+            && self.sectors <= limit.sectors
+            && self.growth <= limit.growth
     }
 }
 
@@ -139,8 +147,10 @@ impl File {
                 Cost::of_bytes(0)
             }
             Call::Chown { uid, gid } => {
+                let former = self.uid;
                 [self.uid, self.gid] = self.maker.give([self.uid, self.gid], [uid, gid])?;
-                Cost::of_bytes(0)
+                let gift = Cost { bytes: Cost::FILE, growth: self.size, ..Cost::default() };
+                if self.uid == former { Cost::of_bytes(0) } else { gift }
             }
             Call::SetTimes { atime, mtime } => {
                 let set = |new, old| match new {
@@ -164,14 +174,15 @@ impl File {
             .filter(|end| *end <= SPAN_BYTES && (1..=MAX_WRITE).contains(&len))?;
         let before = self.size;
         self.size = before.max(end);
+        let growth = self.size - before;
         if self.sectors == 0 && end <= inline_bytes {
-            return Some(Cost::of_bytes(self.size - before));
+            return Some(Cost { growth, ..Cost::of_bytes(growth) });
         }
         // What was in the inode moves to the first sector.
         let moved = u64::from(self.sectors == 0 && before > 0);
         let written = (offset / SECTOR..end.div_ceil(SECTOR)).fold(moved, |bits, sector| bits | 1 << sector);
         self.sectors |= written;
-        Some(Cost { sectors: written.count_ones().into(), ..Cost::of_bytes(Cost::SPAN) })
+        Some(Cost { sectors: written.count_ones().into(), growth, ..Cost::of_bytes(Cost::SPAN) })
     }
 
     fn set_xattr(&mut self, name: &[u8], value: &[u8]) -> Option<Cost> {

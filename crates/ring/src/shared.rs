@@ -50,9 +50,8 @@ pub struct Shared {
     pub head: AtomicU64,
     /// When the node's own lease ends, in nanoseconds of `CLOCK_BOOTTIME`. 0 if the ring has no leases.
     pub deadline: AtomicU64,
-    /// What the calls that the node has read have cost, and what all calls together may.
-    pub spent: SharedCost,
-    pub limit: SharedCost,
+    /// See [`Shared::credit`].
+    costs: [[AtomicU64; 3]; 2],
     /// A new file's inode is this plus the count of the files before it.
     pub first_ino: AtomicU64,
     /// The longest file that the node keeps in its inode.
@@ -85,6 +84,8 @@ pub struct Shared {
     pub read_only: AtomicU32,
     /// The program's: it has called `exec`. The next program takes the main thread's number, which may be in a slot for asks.
     pub is_replaced: AtomicU32,
+    /// The last part of each of `costs`.
+    growths: [AtomicU64; 2],
 }
 
 impl Shared {
@@ -162,17 +163,20 @@ impl Gate {
     }
 }
 
-#[repr(C)]
-pub struct SharedCost([AtomicU64; 3]);
-
-impl SharedCost {
-    pub fn get(&self) -> Cost {
-        let [files, bytes, sectors] = &self.0;
-        Cost { files: files.load(Relaxed), bytes: bytes.load(Relaxed), sectors: sectors.load(Relaxed) }
+impl Shared {
+    /// What the calls that the node has read have cost, and what all calls together may.
+    pub fn credit(&self) -> [Cost; 2] {
+        [0, 1].map(|at| {
+            let [files, bytes, sectors] = self.costs[at].each_ref().map(|word| word.load(Relaxed));
+            Cost { files, bytes, sectors, growth: self.growths[at].load(Relaxed) }
+        })
     }
 
-    pub fn set(&self, Cost { files, bytes, sectors }: Cost) {
-        self.0.iter().zip([files, bytes, sectors]).for_each(|(word, value)| word.store(value, Relaxed));
+    pub fn set_credit(&self, spent: Cost, limit: Cost) {
+        for (at, Cost { files, bytes, sectors, growth }) in [spent, limit].into_iter().enumerate() {
+            let words = self.costs[at].iter().chain([&self.growths[at]]);
+            words.zip([files, bytes, sectors, growth]).for_each(|(word, value)| word.store(value, Relaxed));
+        }
     }
 }
 

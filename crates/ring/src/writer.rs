@@ -184,9 +184,10 @@ impl Writer {
         cost: Cost,
     ) -> Result<(), Refusal> {
         let (unread, spent) = (gate.words_after(shared.head.load(Acquire)), self.spent.plus(cost));
-        if !spent.is_within(shared.limit.get()) || unread + record.call.words() > RING_WORDS {
+        let [read, limit] = shared.credit();
+        if !spent.is_within(limit) || unread + record.call.words() > RING_WORDS {
             // The node reads the calls while the gate is open, and renews the credit only after it has applied them.
-            let is_renewed = shared.spent.get() == self.spent;
+            let is_renewed = read == self.spent;
             check(shared, clock, gate)?;
             let may_improve = unread > 0 || !is_renewed || shared.is_paced.load(Relaxed) != 0;
             return Err(if may_improve { Refusal::Busy } else { Refusal::Mount });
@@ -201,12 +202,13 @@ impl Writer {
 
     /// Whether to wake the node now, so that it has made room before we need any.
     pub fn should_ring(&self, shared: &Shared) -> bool {
-        let (read, limit) = (shared.spent.get(), shared.limit.get());
+        let [read, limit] = shared.credit();
         let is_half_gone = |part: fn(Cost) -> u64| {
             part(self.spent) > part(read) && 2 * part(self.spent) >= part(read) + part(limit)
         };
         is_half_gone(|cost| cost.bytes)
             || is_half_gone(|cost| cost.sectors)
+            || is_half_gone(|cost| cost.growth)
             || shared.gate().words_after(shared.head.load(Relaxed)) > RING_WORDS / 2
     }
 
@@ -337,12 +339,12 @@ mod tests {
         let mut publish = || writer.publish(&shared, &Stopped, shared.gate(), &record, cost);
         shared.keeper.store(1, SeqCst);
         shared.deadline.store(1, SeqCst);
-        shared.limit.set(cost);
+        shared.set_credit(Cost::default(), cost);
         shared.gate.store(Gate::open(1, 0).0, SeqCst);
         assert_eq!([publish(), publish()], [Ok(()), Err(Refusal::Busy)]);
         shared.head.store(shared.gate().position(), SeqCst);
         assert_eq!(publish(), Err(Refusal::Busy));
-        shared.spent.set(cost);
+        shared.set_credit(cost, cost);
         assert_eq!(publish(), Err(Refusal::Mount));
     }
 }

@@ -34,6 +34,8 @@ pub struct Program {
     pub pid: Pid,
     pub user: Owner,
     pub ring: Ring,
+    /// See `remounts`. It stays locked while a permit is given.
+    pub may_have_permits: Mutex<bool>,
     memory: Memory,
     process: Arc<OwnedFd>,
     is_dismissed: AtomicBool,
@@ -64,6 +66,7 @@ impl Program {
             pid,
             user,
             ring,
+            may_have_permits: Mutex::new(false),
             memory,
             process,
             is_dismissed,
@@ -125,7 +128,7 @@ impl Program {
 
     /// Serves the ring until either of us has gone. Keepers take `turns`, so that one at most queues for the node's mutex.
     pub fn keep(self: &Arc<Self>, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
-        let (remounts, (stop, serving)) = (Remounts::of(self.pid)?, io::pipe()?);
+        let (remounts, (stop, serving)) = (Remounts::of(self)?, io::pipe()?);
         std::thread::scope(|scope| {
             let _serving = serving;
             let watcher = std::thread::Builder::new().name("remounts".into());

@@ -157,7 +157,10 @@ impl Rings {
             && let Some(groups) = if maker.is_root { Some(Vec::new()) } else { Thread(asker.thread).groups() }
         {
             let applicant = Applicant { maker, groups, umask: new.umask };
-            program.ring.permit(dir, serial, new.file_type == FileType::Directory, applicant);
+            let may_have_permits = program.may_have_permits.lock();
+            if *may_have_permits {
+                program.ring.permit(dir, serial, new.file_type == FileType::Directory, applicant);
+            }
         }
         Err(Error::NameTooLong)
     }

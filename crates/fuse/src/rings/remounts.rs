@@ -1,4 +1,4 @@
-//! Ends a program's leases when one of its mounts is made read-only. The kernel tells no file system of that.
+//! Ends a program's leases when one of its mounts is made read-only or synchronous. The kernel tells no file system of that.
 //!
 //! They end at every look that finds one so. A mount that was read-only at the last look too may not have been in between.
 
@@ -7,7 +7,6 @@ use std::io::{self, PipeReader};
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::Pid;
 
 use super::keeper::Program;
 use crate::mount_table;
@@ -19,15 +18,23 @@ pub struct Remounts {
     table: File,
 }
 
-fn are_all_writable(pid: Pid) -> bool {
-    let mounts = mount_table::read(pid.as_raw_nonzero());
-    mounts.is_ok_and(|mounts| !mounts.iter().any(|it| it.is_shoal && it.is_read_only))
+/// A call in a ring returns before it is saved, so a program with a synchronous mount gets no permit either.
+fn look(program: &Program) {
+    let mounts = mount_table::read(program.pid.as_raw_nonzero());
+    let ours = || mounts.iter().flatten().filter(|it| it.is_shoal);
+    let is_synchronous = ours().any(|it| it.is_synchronous);
+    let mut may_have_permits = program.may_have_permits.lock();
+    *may_have_permits = !is_synchronous;
+    if mounts.is_err() || is_synchronous || ours().any(|it| it.is_read_only) {
+        program.ring.end_leases();
+    }
 }
 
 impl Remounts {
     /// Must come before the program has any lease.
-    pub fn of(pid: Pid) -> io::Result<Self> {
-        let table = File::open(format!("/proc/{}/mountinfo", pid.as_raw_nonzero()))?;
+    pub fn of(program: &Program) -> io::Result<Self> {
+        let table = File::open(format!("/proc/{}/mountinfo", program.pid.as_raw_nonzero()))?;
+        look(program);
         Ok(Self { table })
     }
 
@@ -42,9 +49,7 @@ impl Remounts {
             if is_quiet && program.shared().deadline.load(Relaxed) == 0 {
                 continue;
             }
-            if !are_all_writable(program.pid) {
-                program.ring.end_leases();
-            }
+            look(program);
         }
     }
 }

@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 
 pub use self::manage::ListedQuota;
 pub use self::relabel::Relabeller;
+use crate::rings::{MOST_ADDED, Shut};
 use crate::state::State;
 use crate::txn::{Miss, Step, Txn};
 
@@ -29,8 +30,6 @@ use crate::txn::{Miss, Step, Txn};
 const LAST_WRITE: i128 = 1 << 20;
 /// For so long after all nodes' commits have shown a quota to be used up, the news alone is enough to refuse by.
 const CERTAIN_FOR: Duration = Duration::from_secs(2);
-/// What a ring can add on one credit, sparse files aside.
-const RING_CREDIT: Amount = Amount { files: 1024, directories: 0, bytes: 2 << 20 };
 
 #[derive(Default)]
 pub struct Quotas {
@@ -41,9 +40,9 @@ pub struct Quotas {
     /// What those, and our uncommitted changes, add to each quota.
     own: BTreeMap<Subject, Amount>,
     certain_until: BTreeMap<Subject, Instant>,
-    /// The trees and users that rings may have leases for.
-    lent: BTreeSet<(Ino, u32)>,
-    /// Some quota has come near its limit since those were last looked at.
+    /// The trees and users that rings may have leases for. `None` is any user.
+    lent: BTreeSet<(Ino, Option<u32>)>,
+    /// Some quota may have come near its limit since those were last looked at.
     is_any_tight: bool,
     /// See [`Bulletin::is_in_doubt`].
     is_in_doubt: bool,
@@ -74,6 +73,10 @@ impl Quotas {
         Quota { used: quota.used + self.own.get(&subject).copied().unwrap_or_default(), ..*quota }
     }
 
+    pub fn are_none(&self) -> bool {
+        self.table.all.is_empty()
+    }
+
     pub fn add_own(&mut self, lines: impl Iterator<Item = (Line, Amount)>) {
         for (line, amount) in lines.take_while(|_| !self.table.all.is_empty()) {
             for subject in self.table.subjects_of(line) {
@@ -84,15 +87,17 @@ impl Quotas {
     }
 
     fn is_tight(&self, subject: Subject) -> bool {
-        self.is_in_doubt || refuses(&self.with_own(subject, &self.table.all[&subject]), RING_CREDIT)
+        self.is_in_doubt || refuses(&self.with_own(subject, &self.table.all[&subject]), MOST_ADDED)
     }
 
-    fn has_room_for_ring(&self, (tree, uid): (Ino, u32)) -> bool {
-        self.table.over(tree, Some(uid)).all(|(subject, _)| !self.is_tight(subject))
+    fn has_room_for_ring(&self, (tree, uid): (Ino, Option<u32>)) -> bool {
+        let all = self.table.all.keys().copied().take_while(|_| uid.is_none());
+        let users = all.filter(|subject| matches!(subject, Subject::User(_)));
+        self.table.over(tree, uid).map(|(subject, _)| subject).chain(users).all(|it| !self.is_tight(it))
     }
 
-    /// Whether a ring may make this user's files in this tree.
-    pub fn lend(&mut self, tree: Ino, uid: u32) -> bool {
+    /// Whether a ring may make this user's files in this tree, or with `None` anybody's.
+    pub fn lend(&mut self, tree: Ino, uid: Option<u32>) -> bool {
         self.has_room_for_ring((tree, uid)).then(|| self.lent.insert((tree, uid))).is_some()
     }
 
@@ -106,10 +111,18 @@ impl Quotas {
 
 impl State {
     pub fn hear_of_quotas(&mut self, bulletin: &Bulletin) {
+        // The calls in rings were made under the former quotas, and their leases may not outlast those.
+        if bulletin.quotas.is_empty() && !bulletin.is_in_doubt.0 {
+            self.adopt_quotas(bulletin)
+        } else {
+            Shut::new(self).adopt_quotas(bulletin)
+        }
+    }
+
+    fn adopt_quotas(&mut self, bulletin: &Bulletin) {
         let Quotas { table, is_any_tight, is_in_doubt, .. } = &mut self.quotas;
         *is_in_doubt = bulletin.is_in_doubt.0;
-        *is_any_tight |=
-            *is_in_doubt || bulletin.quotas.iter().any(|(.., quota)| refuses(quota, RING_CREDIT));
+        *is_any_tight |= *is_in_doubt || !bulletin.quotas.is_empty();
         if bulletin.is_whole {
             table.all.clear();
         }

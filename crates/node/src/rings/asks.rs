@@ -160,17 +160,16 @@ impl Ring {
                 _ if !is_plain || !maker.is_root && maker.uid != file.uid => return Err(Error::Denied.into()),
                 None => {}
                 Some(Call::Chmod { mode: mode @ ..=0o777 }) => file.mode = mode,
-                Some(Call::Chown { uid, gid }) => {
-                    [file.uid, file.gid] =
-                        maker.give([file.uid, file.gid], [uid, gid]).ok_or(Error::Denied)?;
-                }
+                // Other kernels must be told of a new owner, which the mount waits for.
+                Some(Call::Chown { uid, gid })
+                    if maker.give([file.uid, file.gid], [uid, gid]) == Some([file.uid, file.gid]) => {}
                 Some(Call::SetTimes { atime, mtime }) if [atime, mtime] != [SetTime::Keep; 2] => {
                     (file.atime, file.mtime) = (set(atime, file.atime), set(mtime, file.mtime));
                 }
                 Some(_) => return Err(Error::Denied.into()),
             }
             file.touch(txn)?;
-            txn.reshapes |= matches!(call, Some(Call::Chmod { .. } | Call::Chown { .. }));
+            txn.reshapes |= matches!(call, Some(Call::Chmod { .. }));
             file.store(txn)
         });
         changing.await?;

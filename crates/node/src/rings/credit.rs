@@ -14,6 +14,7 @@ use shoal_format::Ino;
 use shoal_format::key::range;
 use shoal_format::limits::{INODE_GROUP, SECTOR};
 use shoal_format::lock::Intent;
+use shoal_format::totals::Amount;
 use shoal_ring::{Cost, Gate};
 
 use super::{EVERYWHERE, MOST_LOOKS};
@@ -21,7 +22,11 @@ use crate::state::State;
 use crate::txn::Effect;
 
 /// For all rings together, but for the files, which are each one's. A ring is drained when half of its share is gone.
-const MOST: Cost = Cost { files: 4 * INODE_GROUP, bytes: 512 << 10, sectors: 256 };
+const MOST: Cost = Cost { files: 4 * INODE_GROUP, bytes: 512 << 10, sectors: 256, growth: 2 << 20 };
+
+/// The most that all rings together can add to any quota on one credit.
+pub const MOST_ADDED: Amount =
+    Amount { files: (MOST.bytes / Cost::FILE) as i64, directories: 0, bytes: MOST.growth as i128 };
 
 /// How far the rings may run ahead of their share of the time.
 const BURST: Duration = Duration::from_millis(50);
@@ -55,13 +60,14 @@ impl State {
         let is_paced = self.admit(now).is_err() || self.rings.rested > now + BURST;
         let (bytes, sectors) =
             if is_paced { (0, 0) } else { (self.bytes_for(count), self.sectors_for(count)) };
+        let growth = if self.quotas.are_none() { u32::MAX.into() } else { MOST.growth / count };
         let deadline = (self.lease_until - Instant::default()).as_nanos() as u64;
         for ring in self.rings.all.iter_mut().filter(|ring| ring.has_leases()) {
-            ring.limit = ring.spent.plus(Cost { files: ring.inos.end.0 - ring.inos.start.0, bytes, sectors });
+            ring.limit =
+                ring.spent.plus(Cost { files: ring.inos.end.0 - ring.inos.start.0, bytes, sectors, growth });
             (ring.is_open, ring.openings, ring.opened) = (true, ring.openings + 1, date);
             let shared = &ring.shared;
-            shared.spent.set(ring.spent);
-            shared.limit.set(ring.limit);
+            shared.set_credit(ring.spent, ring.limit);
             shared.first_ino.store(ring.inos.start.0.wrapping_sub(ring.spent.files), Relaxed);
             shared.is_paced.store(is_paced.into(), Relaxed);
             shared.deadline.store(deadline, Relaxed);

@@ -142,15 +142,17 @@ fn plan(
     if !may || parent.is_immutable() || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }
-    if !txn.state.quotas.lend(parent.label.tree, maker.uid) {
+    if !txn.state.quotas.lend(parent.label.tree, Some(maker.uid)) {
         return Ok(None);
     }
+    // Root can give a file to anybody. So while some user is near a limit, it is lent only what any user is.
+    let maker = Maker { is_root: maker.is_root && txn.state.quotas.lend(parent.label.tree, None), ..*maker };
     let Some((keys, taken, room)) = widest_range(txn, &parent, name)? else { return Ok(None) };
 
     let high = if keys.end.kind == Kind::Entry { &keys.end.rest[..] } else { &[] };
     let gid = if parent.mode & SET_GID != 0 { parent.gid } else { maker.gid };
     let (low, high) = (Name::new(&keys.start.rest), Name::new(high));
-    let terms = Terms { dir: dir.0, low, high, maker: *maker, gid, umask: umask & 0o777 };
+    let terms = Terms { dir: dir.0, low, high, maker, gid, umask: umask & 0o777 };
     let (slot, serial, is_joint) = (wish.slot, wish.serial, parent.is_joint);
     Ok(Some((
         NameLease {

@@ -29,6 +29,7 @@ use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_ring::{Cost, FILES, Gate, Shared};
 
 use self::asks::Permits;
+pub use self::credit::MOST_ADDED;
 pub use self::grant::Applicant;
 use self::names::{Directories, EVERYWHERE, NameLease, Names, directories};
 use self::steps::Steps;

@@ -160,8 +160,10 @@ impl State {
         let op = Op::new(core, None);
         let mut txn = Txn::new(self, &op);
         txn.leased = Some((ino, time));
+        let made = body(&mut txn);
+        debug_assert!(txn.check_quotas(false).is_ok(), "a ring's credit was more than a quota had left");
         // The volume may have filled since the credit was given, and the space at hand count as the reserve's.
-        body(&mut txn).and_then(|()| txn.finish(Effect::Deletes, ())).map_err(|stop| match stop {
+        made.and_then(|()| txn.finish(Effect::Deletes, ())).map_err(|stop| match stop {
             Stop::Failed(error) => error.to_string(),
             Stop::Missed(miss) => format!("it would wait for: {:?}", miss.cause(txn.state)),
         })

@@ -1,0 +1,13 @@
+# F802: `shoal run` ignored a mount's `sync` option
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Files that had been written on a synchronous mount were lost when its node was killed.
+
+**Cause.** The kernel sees to that option, and a ring passes the kernel by. Only read-only was looked for.
+
+**Fix.** A program that has a Shoal mount with `sync` or `dirsync` gets no permit, and loses its leases when one appears (`fuse/rings/remounts.rs`).
+
+**Test.** `run-ignores-a-synchronous-mount`.
+
+**Left.** A program that already has leases keeps them until its node has seen the remount: at once in its own namespace, and within a second from another.
