@@ -44,6 +44,9 @@ pub fn check(index: &Bound<Index>, data: bool, rate: Option<u64>) -> PyResult<Ch
             format!("{error:#}"),
         )
     })?;
+    if let Some(why) = report.unread_bucket.as_ref().filter(|_| report.is_clean()) {
+        return Err(io::Error::other(format!("released files couldn't be checked: {why}")).into());
+    }
     let problems = report.problems.into_iter().map(|problem| problem.what).collect();
     Ok((report.files, report.directories, report.tags, problems, report.paths))
 }

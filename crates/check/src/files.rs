@@ -30,6 +30,7 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
         (Verifier::new(subject), Ancestry::default(), Unkept::default());
     let (mut rootless, mut encoded) = (inos.contains(&Ino::ROOT), Vec::new());
 
+    let mut released = crate::released::Released::default();
     let mut labels = crate::totals::Labels::new(&subject.state);
     let mut next = items.next(Some(tally)).await?;
     while let Some(ino) = next.as_ref().map(|(key, _)| key.ino) {
@@ -61,11 +62,15 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
             labels.check(subject, ino, inode, &mut tally.problems).await?;
         }
         tally.problems.affect_if_more_than(known, ino);
+        if tally.is_first_pass() && inode.nlink > 0 {
+            released.add(subject, ino, inode, &mut tally.problems).await;
+        }
         if tally.is_first_pass() && (inode.nlink == 0 || inode.trimming) {
             unkept.add(subject, ino, &mut tally.problems).await?;
         }
     }
     demand!(tally.problems, !rootless, Inode, "the root directory is missing");
+    released.settle(subject, &mut tally.problems).await;
     unkept.settle(subject, &mut tally.problems).await?;
     data.finish(&mut tally.problems).await
 }

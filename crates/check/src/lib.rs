@@ -20,6 +20,7 @@ mod orphans;
 mod pass;
 mod paths;
 mod reads;
+mod released;
 mod report;
 mod snapshots;
 mod space;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 
 use shoal_disk::recover::{read_image, recover};
 use shoal_disk::{Access, Device, Error, Result, Volume};
-use shoal_env::Env;
+use shoal_env::{Bucket, Env};
 use shoal_format::snapshot::Snapshot;
 use shoal_format::superblock::Unreadable;
 
@@ -44,7 +45,7 @@ pub use in_use::in_use;
 pub use pass::Progress;
 pub use report::{Damage, Problem, Report};
 
-/// What bounds the checker's memory and time. Only the last two can change whether a volume is found clean.
+/// What bounds the checker's memory and time. Only the last three can change whether a volume is found clean.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Jobs that run side by side. Each takes a window, 4 MiB of sums and up to 16 MiB of reads.
@@ -63,6 +64,8 @@ pub struct Limits {
     pub reads_data: bool,
     /// Each snapshot is checked as the volume is, which takes as long again. Otherwise only its image and its space are.
     pub reads_snapshots: bool,
+    /// Where released files' data is looked for.
+    pub bucket: Option<Arc<dyn Bucket>>,
 }
 
 impl Default for Limits {
@@ -76,6 +79,7 @@ impl Default for Limits {
             bytes_per_s: None,
             reads_data: true,
             reads_snapshots: false,
+            bucket: None,
         }
     }
 }
@@ -123,7 +127,7 @@ pub async fn check_with(
     state::check(&volume, &recovered, &mut problems);
     let snapshots = recovered.state.snapshots();
     let subject = |state| Subject::new(env, &volume, state, limits, progress);
-    let mut unlisted = 0;
+    let (mut unlisted, mut unread_bucket) = (0, None);
     for snapshot in Vec::from_iter(snapshots.live()) {
         let image = snapshots::image(&volume, snapshot, &mut problems).await?;
         if let Some(state) = image.filter(|_| limits.reads_snapshots) {
@@ -134,10 +138,15 @@ pub async fn check_with(
                 problems.add(kind, format_args!("in snapshot {:?}: {what}", snapshot.name));
             }
             unlisted += report.unlisted;
+            unread_bucket = unread_bucket.or(report.unread_bucket);
         }
     }
     let report = check_state(subject(recovered.state), problems).await?;
-    Ok(Report { unlisted: report.unlisted + unlisted, ..report })
+    Ok(Report {
+        unlisted: report.unlisted + unlisted,
+        unread_bucket: report.unread_bucket.or(unread_bucket),
+        ..report
+    })
 }
 
 pub async fn open(env: &Env, devices: &[Arc<dyn Device>], limits: &Limits) -> Result<Volume> {
@@ -195,5 +204,6 @@ async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Re
         problems,
         unlisted,
         paths,
+        unread_bucket: subject.unread_bucket.get().cloned(),
     })
 }

@@ -4,8 +4,8 @@
 //! dense, so equal ranges of them make jobs of about equal size without a look at the tree.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::{Either, select, try_join_all};
 use shoal_disk::{Error, Meter, Result, Volume};
@@ -61,6 +61,8 @@ pub struct Subject {
     pub state: State,
     pub limits: Limits,
     pub progress: Progress,
+    /// Once the bucket has failed, it isn't asked again.
+    pub unread_bucket: OnceLock<String>,
 }
 
 enum Job {
@@ -80,7 +82,14 @@ impl Subject {
             .bytes_per_s
             .map_or(volume.clone(), |rate| volume.throttled(env, rate))
             .metered(&progress.1);
-        Arc::new(Self { env: env.clone(), volume, state, limits: limits.clone(), progress: progress.clone() })
+        Arc::new(Self {
+            env: env.clone(),
+            volume,
+            state,
+            limits: limits.clone(),
+            progress: progress.clone(),
+            unread_bucket: OnceLock::new(),
+        })
     }
 
     pub async fn pass(self: &Arc<Self>, balance: Balance) -> Result<Tally> {

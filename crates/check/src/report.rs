@@ -34,6 +34,9 @@ pub struct Report {
     /// Of the files that the problems affect, or of some 65,000 of them, from the volume's root.
     #[serde(default)]
     pub paths: Vec<String>,
+    /// Why released files' data couldn't be looked for, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unread_bucket: Option<String>,
 }
 
 impl Report {

@@ -63,6 +63,12 @@ impl Check {
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report, reads_data)?) };
         ensure!(report.is_clean(), "the volume is damaged");
+        if report.unread_bucket.is_some() {
+            return Err(Exit::with(
+                Exit::USAGE,
+                "the disks are sound, but released files couldn't be checked",
+            ));
+        }
         printed.map_err(|error| Exit::with(Exit::USAGE, error.context("can't write the report")))
     }
 }
@@ -90,7 +96,9 @@ fn describe(report: &Report, has_read_data: bool) -> Result<String> {
     if report.snapshots > 0 {
         writeln!(text, "{} held by snapshots", ByteSize(report.snapshot_bytes))?;
     }
-    if report.is_clean() {
+    if let Some(why) = &report.unread_bucket {
+        writeln!(text, "Released files weren't checked: {why}")?;
+    } else if report.is_clean() {
         text.push_str(if has_read_data { "" } else { "The files' data wasn't read; --data does that.\n" });
         text.push_str("The volume is clean.\n");
     }

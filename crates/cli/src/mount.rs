@@ -48,6 +48,11 @@ pub struct Mount {
     /// all its programs save by `fsync`, `fdatasync` or `O_SYNC`. Any other mount ignores it.
     #[arg(long)]
     only_fsync_saves: bool,
+    /// Make the mount that Ganesha exports, which is for no other program
+    ///
+    /// It commits each change before it answers, and shows modes that allow no more than the files' ACLs do.
+    #[arg(long, env = "SHOAL_NFS")]
+    nfs: bool,
     /// Does nothing. Commands that name it keep working.
     #[arg(long, hide = true)]
     steer_callers: bool,
@@ -120,6 +125,8 @@ impl Mount {
         let options = Options {
             restrictions,
             only_fsync_saves,
+            nfs: self.nfs,
+            s3: config.s3.as_ref().map(std::path::absolute).transpose()?.unwrap_or_default(),
             volume: volume_name(&config.stores),
             access: config.access_text().unwrap_or_default(),
         };

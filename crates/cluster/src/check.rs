@@ -12,6 +12,7 @@ use shoal_disk::{Access, Device, Disk, Error, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::witness::{self, Stance};
 
+use crate::online_check::with_bucket;
 use crate::{Bar, Cluster, Config, Role, state_dir};
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
@@ -42,6 +43,7 @@ pub fn check_with_added(
         access.stores.extend_from_slice(added);
         return access.check(&cluster.dir.join("seen"), limits, progress);
     }
+    let limits = &with_bucket(limits, cluster.access.s3.clone());
     // Only a disk that was added needs them, and its store will say so.
     let keys = cluster.access.keys.as_deref().and_then(|keys| Keys::load(keys).ok());
     let env = RealHost::start(Threads::whole_machine(), keys)?;
@@ -128,6 +130,7 @@ impl Config {
     /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
     pub fn check(&self, state_dir: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
         const IN_USE: &str = "the volume is in use; stop its servers first";
+        let limits = &with_bucket(limits, self.s3.clone());
         let (env, devices) = self.connect(Threads::whole_machine())?;
         block_on(async {
             // The store of a removed disk may still be listed.

@@ -1,6 +1,7 @@
 //! Checks a volume that is in use. A node only holds a temporary snapshot, and the checker has threads of its own.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
@@ -13,6 +14,11 @@ use crate::Config;
 use crate::config::Written;
 
 const CUT_SHORT: &str = "the check's snapshot was given up, as it is when the volume fills; check again";
+
+/// `limits`, with the bucket that the file `s3` describes.
+pub(crate) fn with_bucket(limits: &Limits, s3: Option<PathBuf>) -> Limits {
+    Limits { bucket: s3.map(|file| Arc::new(shoal_s3::S3::described_in(file)) as _), ..limits.clone() }
+}
 
 impl Config {
     /// What a mount tells [`check_mount`]. The keys themselves stay in their files.
@@ -30,6 +36,7 @@ pub fn config_of(mount: &Path) -> Result<crate::Config> {
 
 /// `mount` is any directory of one. The caller must be able to read the keys that it was mounted with.
 pub fn check_mount(mount: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
+    let limits = &with_bucket(limits, shoal_fuse::s3_of(mount));
     let (mut held, snapshot) = HeldSnapshot::take(mount)?;
     let (env, devices) = config_of(mount)?.connect(Threads::whole_machine())?;
     let report = block_on(async {
@@ -43,6 +50,7 @@ pub fn check_mount(mount: &Path, limits: &Limits, progress: &Progress) -> Result
 }
 
 pub fn check_node(node: &Node, limits: &Limits, progress: &Progress) -> Result<Report> {
+    let limits = &Limits { bucket: node.bucket(), ..limits.clone() };
     let env = RealHost::start(Threads::whole_machine(), None)?;
     block_on(async {
         let (held, volume) = (node.temporary_snapshot().await?, node.open_disks(limits.cache_bytes).await?);

@@ -147,6 +147,13 @@ impl Volume {
         Self(self.0.clone(), self.1.clone(), Some(Arc::new(Throttle::new(env, bytes_per_s))))
     }
 
+    /// Waits until a read of `len` bytes fits the rate, if this is [throttled](Self::throttled).
+    pub async fn keep_to_rate(&self, len: usize) {
+        if let Some(throttle) = &self.2 {
+            throttle.admit(len).await;
+        }
+    }
+
     fn origin(&self) -> Result<&(Arc<Named>, Access)> {
         self.0.origin.as_ref().ok_or(OUTSIDE.into())
     }
@@ -294,9 +301,7 @@ impl Volume {
     /// The same, and the sectors that couldn't be read.
     pub(crate) async fn salvage(&self, addr: DiskAddr, len: usize) -> Result<(Bytes, ExtentSet)> {
         let disk = &self.holder(addr, len as u64).await?.disk;
-        if let Some(throttle) = &self.2 {
-            throttle.admit(len).await;
-        }
+        self.keep_to_rate(len).await;
         let reading = disk.read(addr.offset(), len);
         let cost = Cost { reads: 1, bytes_read: len as u64, ..Cost::ROUND_TRIP };
         let read = match &self.1 {

@@ -38,7 +38,7 @@ use shoal_format::machine_keys::KeyId;
 use shoal_format::release::Release;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use bucket::Bucket;
+pub use bucket::{Bucket, Unread};
 pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
 pub use keys::{Keys, NewKey};
 pub use lobby::serve;

@@ -100,6 +100,14 @@ impl Chunk {
         (self.replica.pack.object(volume, self.start / OBJECT_BYTES), start..start + len)
     }
 
+    /// Its data, if what was read from its [place](Chunk::place) has the right checksum.
+    pub fn verify(self, volume: VolumeId, stored: &[u8]) -> Result<&[u8], String> {
+        match stored.split_last_chunk() {
+            Some((data, sum)) if *sum == self.checksum(volume, data) => Ok(data),
+            _ => Err(format!("the object {} has been altered", self.place(volume).0)),
+        }
+    }
+
     /// It covers the place too, so one sound object doesn't pass for another.
     pub fn checksum(self, volume: VolumeId, data: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
         xxh3_64_with_seed(data, codec::with_encoded(&self, |place| volume.checksum(place))).to_le_bytes()

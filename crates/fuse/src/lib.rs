@@ -102,7 +102,7 @@ use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
-pub use crate::options::{Options, Restrictions, VOLUME_XATTR, access_of};
+pub use crate::options::{Options, Restrictions, VOLUME_XATTR, access_of, s3_of};
 pub use crate::pages::pinned::run_tester as run_page_tester;
 pub use crate::peeker::run as run_peeker;
 pub use crate::requests::negotiate;

@@ -1,6 +1,8 @@
 //! What a mount is asked to be.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, OsString};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 
 use rustix::mount::{MountAttrFlags, MountFlags};
 
@@ -8,10 +10,24 @@ use rustix::mount::{MountAttrFlags, MountFlags};
 pub const VOLUME_XATTR: &CStr = c"system.shoal.volume";
 /// Likewise for [`Options::access`].
 pub const ACCESS_XATTR: &CStr = c"system.shoal.access";
+/// And for [`Options::s3`].
+pub const S3_XATTR: &CStr = c"system.shoal.s3";
 
-pub fn access_of(mount: &std::path::Path) -> std::io::Result<Vec<u8>> {
+pub fn access_of(mount: &Path) -> std::io::Result<Vec<u8>> {
+    attribute(mount, ACCESS_XATTR)
+}
+
+/// `None` if the mount names none, or is of an earlier release.
+pub fn s3_of(mount: &Path) -> Option<PathBuf> {
+    attribute(mount, S3_XATTR)
+        .ok()
+        .filter(|path| !path.is_empty())
+        .map(|path| OsString::from_vec(path).into())
+}
+
+fn attribute(mount: &Path, name: &CStr) -> std::io::Result<Vec<u8>> {
     let mut value = Vec::with_capacity(64 << 10);
-    rustix::fs::getxattr(mount, ACCESS_XATTR, rustix::buffer::spare_capacity(&mut value))?;
+    rustix::fs::getxattr(mount, name, rustix::buffer::spare_capacity(&mut value))?;
     Ok(value)
 }
 
@@ -20,10 +36,14 @@ pub struct Options {
     pub restrictions: Restrictions,
     /// Don't commit each change, even if the kernel won't pass `syncfs` on.
     pub only_fsync_saves: bool,
+    /// It is for Ganesha alone. See `mounted/nfs.rs`.
+    pub nfs: bool,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
     /// How another process on this machine can reach the disks, if it may read the keys.
     pub access: String,
+    /// Likewise, the file that describes the bucket.
+    pub s3: PathBuf,
 }
 
 /// A mount has them before it is in the tree. Set later, they would be missing from the copies that it has spread.

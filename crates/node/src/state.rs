@@ -94,6 +94,8 @@ pub struct State {
     pub leaving: bool,
     /// It runs a [repair](crate::repair), and so reads and writes keys that are in quarantine.
     pub is_repairing: bool,
+    /// See [`Node::fold_acls_into_modes`](crate::Node::fold_acls_into_modes).
+    pub folds_acls: bool,
     /// Until every disk has answered we send no heartbeat, nor a hello, which would count as one.
     pub doubts_disks: bool,
     pub ending: Option<Ending>,
@@ -171,6 +173,7 @@ impl Core {
                 lease_until: Instant::default(),
                 leaving: false,
                 is_repairing: false,
+                folds_acls: false,
                 doubts_disks: false,
                 ending: None,
                 link: Link::default(),

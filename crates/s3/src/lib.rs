@@ -11,29 +11,40 @@
 //! The endpoint and the keys come from that file alone. The environment isn't read for them, and no metadata service is ever asked.
 //! The file is read again for each request, so it can be added, and its keys changed, while a node runs.
 
+mod versions;
+
 use std::ops::Range;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::select;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
+use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+    BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    StaticCredentialProvider,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
-use shoal_env::Bucket;
+use shoal_env::{Bucket, Unread};
 use tokio::runtime::{Builder, Runtime};
 
 /// For so long a request that fails for a passing reason is made again.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// For one try. Several objects share the link, which may be slow.
-const REQUEST_TIME: Duration = Duration::from_secs(50);
-/// An empty object that lasts for a moment.
+/// A try ends when nothing has come for so long. One that makes progress goes on, since the link may be slow.
+const SILENCE: Duration = Duration::from_secs(50);
+/// Nothing comes during an upload. So it has this long, while another request at each [`PULSE`] shows that S3 is there.
+const UPLOAD_TIME: Duration = Duration::from_secs(30 * 60);
+const PULSE: Duration = Duration::from_secs(10);
+/// What S3 calls a refusal of the keys themselves.
+const BAD_KEYS: [&str; 4] = ["InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken"];
+/// An object that lasts for a moment, and holds its own name.
 const PROBE: &str = "shoal-versioning-probe";
 
 /// Apart from a node's own threads, whose lease must not wait for TLS. A node that never uses a bucket starts none.
@@ -74,8 +85,15 @@ struct Description {
     session_token: Option<String>,
 }
 
+#[derive(Clone)]
+struct Clients {
+    s3: AmazonS3,
+    for_uploads: AmazonS3,
+    http: HttpClient,
+}
+
 impl Description {
-    fn connect(self) -> Result<AmazonS3, String> {
+    fn connect(self) -> Result<Clients, String> {
         let Self { endpoint, region, bucket, access_key_id, secret_access_key, session_token } = self;
         let region = region.unwrap_or("us-east-1".into());
         // The library panics at what it can't put in a request.
@@ -100,23 +118,33 @@ impl Description {
         let keys =
             AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: session_token };
         let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-        AmazonS3Builder::new()
+        let options = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+        let (prompt, patient) = (
+            options.clone().with_timeout_disabled().with_read_timeout(SILENCE),
+            options.with_timeout(UPLOAD_TIME),
+        );
+        let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
-            .with_client_options(ClientOptions::new().with_timeout(REQUEST_TIME))
-            .with_allow_http(endpoint.starts_with("http:"))
             .with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: PATIENCE })
+            // A bucket with Object Lock takes no object without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_endpoint(endpoint)
             .with_region(region)
-            .with_bucket_name(bucket)
-            .build()
-            .map_err(|error| error.to_string())
+            .with_bucket_name(bucket);
+        let build = || {
+            let http = ReqwestConnector::default().connect(&prompt)?;
+            let s3 = builder.clone().with_client_options(prompt).build()?;
+            let for_uploads = builder.with_client_options(patient).build()?;
+            Ok(Clients { s3, for_uploads, http })
+        };
+        build().map_err(|error: object_store::Error| error.to_string())
     }
 }
 
 #[derive(Clone)]
 pub struct S3 {
     file: PathBuf,
-    connected: Arc<Mutex<Option<(Description, AmazonS3)>>>,
+    connected: Arc<Mutex<Option<(Description, Clients)>>>,
     threads: Arc<LazyLock<std::io::Result<Threads>>>,
 }
 
@@ -126,7 +154,7 @@ impl S3 {
         Self { file, connected: Arc::default(), threads: Arc::new(LazyLock::new(Threads::start)) }
     }
 
-    fn client(&self) -> Result<AmazonS3, String> {
+    fn client(&self) -> Result<Clients, String> {
         let text = std::fs::read_to_string(&self.file).map_err(|error| error.to_string())?;
         // Only the message: the whole error would quote the line, which may hold the secret.
         let described: Description = toml::from_str(&text).map_err(|error| error.message().to_owned())?;
@@ -138,46 +166,105 @@ impl S3 {
 
     async fn request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
         &self,
-        request: impl FnOnce(AmazonS3) -> F + Send + 'static,
-    ) -> Result<T, String> {
+        request: impl FnOnce(Clients) -> F + Send + 'static,
+    ) -> Result<T, Unread> {
         let own = self.clone();
         let requesting = async move {
             let unusable =
                 |why| format!("can't get the S3 bucket and its keys from {}: {why}", own.file.display());
-            request(own.client().map_err(unusable)?).await.map_err(|error| own.explain(error))
+            request(own.client().map_err(unusable).map_err(Unread::NoBucket)?)
+                .await
+                .map_err(|error| own.explain(error))
         };
         let (work, outcome) = requesting.remote_handle();
         LazyLock::force(&self.threads)
             .as_ref()
-            .map_err(|error| format!("can't start threads for S3: {error}"))?
+            .map_err(|error| Unread::NoBucket(format!("can't start threads for S3: {error}")))?
             .spawn(work);
         outcome.await
     }
 
-    fn explain(&self, error: object_store::Error) -> String {
+    fn explain(&self, error: object_store::Error) -> Unread {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        let (file, text) = (self.file.display(), error.to_string());
+        let (file, text) =
+            (self.file.display(), Vec::from_iter(error.to_string().split_whitespace()).join(" "));
+        // The library gives S3's answer only within its own message.
+        let field = |name| Some(text.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+        let (code, message) = (field("Code").unwrap_or("AccessDenied"), field("Message").unwrap_or_default());
         match error {
-            _ if text.contains("NoSuchBucket") => format!("the bucket that {file} names doesn't exist"),
-            NotFound { path, .. } => format!("the object {path} is missing from the bucket"),
-            PermissionDenied { .. } | Unauthenticated { .. } => format!("S3 refuses the keys in {file}"),
-            _ => format!("S3 fails: {}", Vec::from_iter(text.split_whitespace()).join(" ")),
+            _ if code == "NoSuchBucket" => {
+                Unread::NoBucket(format!("the bucket that {file} names doesn't exist"))
+            }
+            NotFound { path, .. } => Unread::Missing(missing(&path)),
+            _ if BAD_KEYS.contains(&code) || matches!(error, Unauthenticated { .. }) => {
+                Unread::NoBucket(format!("S3 refuses the keys in {file} ({code})"))
+            }
+            PermissionDenied { path, .. } => Unread::Refused(
+                format!("S3 refuses a request for {path}: {code} {message}").trim_end().into(),
+            ),
+            _ if code == "InvalidRange" => Unread::Refused(format!("an object has been cut short: {text}")),
+            _ => Unread::NoBucket(format!("S3 fails: {text}")),
         }
     }
+
+    async fn versions(&self, name: &str) -> Result<Result<Vec<String>, String>, Unread> {
+        let name = name.to_owned();
+        self.request(async move |it| Ok(versions::of(&it.s3, &it.http, &name).await)).await
+    }
+
+    async fn get_version(
+        &self,
+        name: String,
+        version: Option<String>,
+        bytes: Range<u64>,
+    ) -> Result<Bytes, Unread> {
+        let options = GetOptions { range: Some(bytes.into()), version, ..GetOptions::default() };
+        self.request(async move |it| it.s3.get_opts(&name.into(), options).await?.bytes().await).await
+    }
+
+    /// Returns once S3 no longer answers.
+    async fn outage(&self) -> Result<(), Unread> {
+        loop {
+            let asking = self.request(async |it| {
+                tokio::time::sleep(PULSE).await;
+                it.s3.get(&PROBE.into()).await.map(drop)
+            });
+            if let failure @ Err(Unread::NoBucket(_)) = asking.await {
+                return failure;
+            }
+        }
+    }
+}
+
+fn missing(name: &str) -> String {
+    format!("the object {name} is missing from the bucket")
 }
 
 #[async_trait]
 impl Bucket for S3 {
     async fn put(&self, name: String, contents: Bytes) -> Result<(), String> {
-        self.request(|s3| async move { s3.put(&name.into(), contents.into()).await.map(drop) }).await
+        let putting =
+            self.request(async move |it| it.for_uploads.put(&name.into(), contents.into()).await.map(drop));
+        Ok(select(pin!(putting), pin!(self.outage())).await.factor_first().0?)
     }
 
-    async fn get(&self, name: String, bytes: Range<u64>) -> Result<Bytes, String> {
-        self.request(|s3| async move { s3.get_range(&name.into(), bytes).await }).await
+    async fn get(&self, name: String, bytes: Range<u64>) -> Result<Bytes, Unread> {
+        self.get_version(name, None, bytes).await
+    }
+
+    async fn get_deleted(&self, name: String, bytes: Range<u64>) -> Result<Bytes, Unread> {
+        match self.versions(&name).await?.map(|all| all.into_iter().next()) {
+            Ok(None) => Err(Unread::Missing(missing(&name))),
+            Ok(last) => self.get_version(name, last, bytes).await,
+            Err(why) => {
+                Err(Unread::Missing(format!("{}, and its versions can't be listed: {why}", missing(&name))))
+            }
+        }
     }
 
     fn list(&self, directory: String) -> BoxStream<'_, Result<(String, u64), String>> {
-        let listing = self.request(|s3| async move { Ok(s3.list(Some(&directory.into())).try_chunks(1000)) });
+        let listing =
+            self.request(|it| async move { Ok(it.s3.list(Some(&directory.into())).try_chunks(1000)) });
         let pages = listing.map_ok(move |pages| {
             stream::try_unfold(pages, move |mut pages| {
                 self.request(|_| async move {
@@ -185,21 +272,28 @@ impl Bucket for S3 {
                 })
             })
         });
-        let objects = pages.try_flatten_stream().map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
-        objects.map_ok(|object| (object.location.into(), object.size)).boxed()
+        let objects =
+            pages.try_flatten_stream().map_ok(|page| stream::iter(page).map(Ok::<_, Unread>)).try_flatten();
+        objects.map_ok(|object| (object.location.into(), object.size)).map_err(String::from).boxed()
     }
 
+    /// Some buckets give each write a version's id, and yet keep no versions.
     async fn keeps_versions(&self) -> Result<bool, String> {
-        // No call of the library asks that, but the answer to a write tells.
-        self.request(|s3| async move {
+        let probing = self.request(async |it| {
             let probe = PROBE.into();
-            let version = s3.put(&probe, Bytes::new().into()).await?.version;
-            s3.delete(&probe).await.map(|()| version.is_some_and(|version| version != "null"))
-        })
-        .await
+            let version = it.s3.put(&probe, PROBE.into()).await?.version;
+            it.s3.delete(&probe).await.map(|()| version.filter(|version| version != "null"))
+        });
+        let Some(version) = probing.await? else { return Ok(false) };
+        let unlisted =
+            |why| format!("the bucket's versions can't be listed, so nothing deleted could be read: {why}");
+        if !self.versions(PROBE).await?.map_err(unlisted)?.contains(&version) {
+            return Ok(false);
+        }
+        Ok(self.get_version(PROBE.into(), Some(version), 0..PROBE.len() as u64).await? == PROBE)
     }
 
     async fn delete(&self, name: String) -> Result<(), String> {
-        self.request(|s3| async move { s3.delete(&name.into()).await }).await
+        Ok(self.request(async move |it| it.s3.delete(&name.into()).await).await?)
     }
 }

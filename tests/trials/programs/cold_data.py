@@ -6,6 +6,7 @@ import mmap
 import multiprocessing
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -139,6 +140,12 @@ def snapshots_and_backups(a, b):
     assert (LOCAL / "backup/g").read_bytes() == contents
 
 
+def lose(key):
+    """Deletes an object for good. A plain deletion would leave a version to read."""
+    [version] = re.findall("<VersionId>(.*?)<", s3.request("GET", "?versions").decode().partition(f"<Key>{key}</Key>")[2])[:1]
+    s3.request("DELETE", f"{key}?versionId={version}")
+
+
 def lost_and_altered(a, b):
     spoilers = {"lost": None, "altered": lambda it: it[:99] + bytes([it[99] ^ 1]) + it[100:], "cut": lambda it: it[:-1]}
     for name, spoil in spoilers.items():
@@ -146,7 +153,7 @@ def lost_and_altered(a, b):
         contents = released(a / name, noise(9000))
         [key] = s3.names() - before
         sound = s3.request("GET", key)
-        s3.request(*(("PUT", key, spoil(sound)) if spoil else ("DELETE", key)))
+        s3.request("PUT", key, spoil(sound)) if spoil else lose(key)
         for read in (peek, Path.read_bytes):
             try:
                 sys.exit(f"{name}: {len(read(b / name))} bytes were read")
@@ -161,7 +168,7 @@ def overwritten_after_loss(a, b):
     before = s3.names()
     released(a / "f", noise(9000))
     [key] = s3.names() - before
-    s3.request("DELETE", key)
+    lose(key)
     contents = noise(9000)
     with open(os.open(a / "f", os.O_WRONLY), "wb") as file:
         file.write(contents)

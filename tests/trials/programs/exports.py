@@ -1,6 +1,6 @@
 """usage: exports.py nfs|smb GATEWAY OTHER SCRATCH
 
-Exports the mount GATEWAY as the manual says. A real client uses it, while the files are changed through the mount OTHER.
+Exports the mount GATEWAY with the package's configuration. A real client uses it, while the files are changed through the mount OTHER.
 It needs a network namespace of its own.
 """
 
@@ -19,8 +19,8 @@ import time
 from pathlib import Path
 
 KIND, GATEWAY, OTHER, SCRATCH = sys.argv[1], *map(Path, sys.argv[2:])
-PAGE = Path(__file__).resolve().parents[3] / f"docs/{KIND}.md"
-CONFIG = re.search(r"```\n(.*?)```", PAGE.read_text(), re.DOTALL)[1].replace("/mnt/shoal", str(GATEWAY))
+PACKAGED = Path(__file__).resolve().parents[3] / "packaging/exports" / {"nfs": "ganesha.conf", "smb": "smb.conf"}[KIND]
+CONFIG = re.sub("/mnt/shoal|/var/lib/shoal-nfs/volume", str(GATEWAY), PACKAGED.read_text())
 
 
 def same(found, expected):
@@ -58,7 +58,7 @@ class Nfs:
     @staticmethod
     def serve():
         config = CONFIG.replace("192.0.2.0/24", "127.0.0.1")
-        (SCRATCH / "ganesha.conf").write_text(config.replace("NFSv4 {", "NFSv4 { Graceless = true;"))
+        (SCRATCH / "ganesha.conf").write_text(config)
         return Server(2049, "ganesha.nfsd", "-F", "-f", SCRATCH / "ganesha.conf", "-L", "STDERR", "-p", SCRATCH / "ganesha.pid")
 
     def __init__(self):

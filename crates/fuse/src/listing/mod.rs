@@ -74,6 +74,11 @@ impl Listing {
         Ok(())
     }
 
+    /// All those in the last reply, and perhaps their two neighbours.
+    pub fn last_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.given.iter().map(|(_, name)| &name[..])
+    }
+
     /// Gives the names that aren't before `from`, or else `..` and all. Each waits for the next, which makes its offset.
     async fn fill(
         &mut self,
@@ -103,12 +108,11 @@ impl Listing {
                 let (offset, name) = (offsets::before(dir, &name), Name::from(name));
                 if let Some(previous) =
                     waiting.replace((entry.ino, convert::kind(entry.file_type), name.clone()))
+                    && add(previous, offset)
                 {
-                    if add(previous, offset) {
-                        return Ok(());
-                    }
-                    given.push((offset, name));
+                    return Ok(());
                 }
+                given.push((offset, name));
             }
         }
     }

@@ -170,6 +170,9 @@ impl Mounted {
         if name == crate::options::ACCESS_XATTR.to_bytes() {
             return Ok(self.terms.options.access.clone().into());
         }
+        if name == crate::options::S3_XATTR.to_bytes() {
+            return Ok(self.terms.options.s3.as_os_str().as_encoded_bytes().into());
+        }
         if name == shoal_ring::ADDRESS_XATTR.to_bytes() {
             // A call in a ring returns before it is committed.
             if self.terms.commits_each_change() {

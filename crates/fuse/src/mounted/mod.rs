@@ -11,9 +11,11 @@ mod lock_ranges;
 mod modes;
 mod moves;
 mod names;
+pub mod nfs;
 mod opens;
 mod replies;
 mod setting;
+mod staging;
 mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +75,8 @@ pub struct Mounted {
     /// Each with its handle.
     open_dirs: Mutex<BTreeSet<(Ino, u64)>>,
     listings: Budgets,
+    listed: nfs::Listed,
+    unstaged: staging::Unstaged,
     offsets: crate::listing::Recent,
     shares: Shares,
     known: Known,
@@ -106,6 +110,9 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
+        if terms.options.nfs {
+            node.fold_acls_into_modes();
+        }
         let locks = Locks::attach(&node, revoker.entrance.clone(), revoker.twins.clone());
         Self {
             twins: revoker.twins.clone(),
@@ -123,6 +130,8 @@ impl Mounted {
             dirs,
             open_dirs: Mutex::default(),
             listings: Budgets::new(),
+            listed: Default::default(),
+            unstaged: Default::default(),
             offsets: Default::default(),
             shares: Shares::default(),
             known,

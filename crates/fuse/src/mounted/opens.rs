@@ -134,7 +134,7 @@ impl Mounted {
         let account = asker.account();
         self.check_room(account, Some(ino), flags)?;
         let _using = self.begin_use(ino, flags).await?;
-        self.node.open_staging_by(ino, || self.stage_for(asker, ino, flags)).await?;
+        let is_offline = self.node.open_unstaged(ino).await?;
         self.before_opening(ino, flags).await;
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
         let (handle, needs_recount) = self.new_handle(account, asker.thread, ino, flags);
@@ -149,17 +149,10 @@ impl Mounted {
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
-        Ok((handle, self.lend_twin(ino, handle, asker.thread, None).await?))
-    }
-
-    /// For an `open` of a released file. The kernel doesn't say whether it will truncate, which one that only writes mostly does.
-    async fn stage_for(&self, asker: Asker, ino: Ino, flags: i32) -> Result<()> {
-        let overwrites = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_WRONLY;
-        let may_wait = flags & libc::O_NONBLOCK == 0 && !outside::is_calling(asker.thread);
-        if overwrites || !may_wait || self.terms.options.restrictions.ro {
-            return Ok(());
+        if is_offline {
+            self.note_offline(asker.thread, handle, flags);
         }
-        crate::killed::unless_killed(self.node.env(), asker.thread, self.node.stage_to_open(ino)).await
+        Ok((handle, self.lend_twin(ino, handle, asker.thread, None).await?))
     }
 
     /// If this fails, the handle is closed.
@@ -248,6 +241,7 @@ impl Mounted {
     pub fn end_description(self: &Arc<Self>, ino: Ino, handle: FileHandle) {
         use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
         self.shares.remove(handle.0);
+        self.unstaged.remove(handle);
         self.let_twin_go(ino, handle);
         self.held.losses.close(serial_of(handle));
         self.node.close(ino);
@@ -354,6 +348,7 @@ impl Mounted {
     pub fn close_dir(&self, ino: Ino, handle: FileHandle) {
         self.open_dirs.lock().remove(&(ino, handle.0));
         self.dirs.lock().remove(&handle.0);
+        self.listed.forget(handle);
         self.shares.remove(handle.0);
         self.held.losses.close(serial_of(handle));
     }

@@ -25,7 +25,7 @@ use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
 use crate::killed::{outliving, unless_killed};
-use crate::mounted::{Mounted, send_open, send_parts, send_usage, send_xattr};
+use crate::mounted::{Mounted, nfs, send_open, send_parts, send_usage, send_xattr};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
@@ -99,7 +99,12 @@ impl Filesystem for Requests {
         self.run(async move {
             let _inside = fs.gates.begin_lookup(dir, &name);
             let finding = unless_killed(fs.node.env(), asker.thread, fs.lookup(asker, dir, &name));
-            let answer = match unless_given_up(asker.thread, finding).await {
+            let found = unless_given_up(asker.thread, finding).await;
+            if let Some(substitute) = fs.substitute(asker.thread, (dir, &name), &found) {
+                substitute.send(reply);
+                return fs.after_lookup((asker.thread, since), (dir, &name), Err(Error::NotFound));
+            }
+            let answer = match found {
                 Ok(attr) => {
                     let (attr, _clearing) = fs.before_entry(asker.thread, attr).await;
                     fs.found(reply, asker.thread, (dir, &name), &attr);
@@ -132,6 +137,9 @@ impl Filesystem for Requests {
             let may_pass = self.mounted.rings.is_reopening(asker);
             return if may_pass { blank::send_attr(reply, file) } else { reply.error(Errno::EPERM) };
         }
+        if nfs::is_substitute(ino(file)) {
+            return nfs::send_attr(reply, ino(file));
+        }
         if by.is_some() {
             let (fs, RequestId(id)) = (self.mounted.clone(), request.request_id());
             return self.run(async move { fs.answer_seek(asker, id, ino(file), reply).await });
@@ -157,6 +165,8 @@ impl Filesystem for Requests {
         if is_probing(request.pid()) {
             return reply.error(Errno::EPERM);
         }
+        // Ganesha truncates as root, whoever has asked.
+        let drop_privileges = drop_privileges || self.mounted.terms.options.nfs && set.size.is_some();
         let (asker, setter, set) = (Asker::of(request), Setter::of(request, ino(file)), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| { fs.check_setter(setter)?; fs.set_attr(asker, ino(file), &set, by).await },
@@ -164,6 +174,9 @@ impl Filesystem for Requests {
     }
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
+        if ino(file) == nfs::MARKER {
+            return reply.data(nfs::MARKER_TARGET);
+        }
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| unless_killed(fs.node.env(), asker.thread, fs.node.read_link(ino(file))).await,
             |target| reply.data(&target));
@@ -326,7 +339,12 @@ impl Filesystem for Requests {
         }
         let requests = self.for_read(len).ahead_if(for_pages);
         let reading = (!for_pages).then(|| self.mounted.pins.own_read(asker.thread));
-        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await, |parts| match reading {
+        answer!(requests, reply, |fs| {
+            if !for_pages {
+                fs.stage_to_read(asker.thread, ino(file), handle).await?;
+            }
+            fs.read(asker, ino(file), offset, len, for_pages).await
+        }, |parts| match reading {
             Some(reading) => fs.land(reading, || send_parts(reply, &parts)).await,
             None => send_parts(reply, &parts),
         });
@@ -399,7 +417,13 @@ impl Filesystem for Requests {
     fn readdir(&self, request: &Request, dir: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
         let thread = request.pid();
         answer!(self, reply, |fs| {
-            let reading = async { fs.dir(handle)?.lock().await.listing.read(&fs.node, ino(dir), offset, &mut reply).await };
+            let reading = async {
+                let open = fs.dir(handle)?;
+                let listing = &mut open.lock().await.listing;
+                listing.read(&fs.node, ino(dir), offset, &mut reply).await?;
+                fs.note_listed(thread, (ino(dir), handle), listing);
+                Ok(())
+            };
             unless_killed(fs.node.env(), thread, reading).await
         }, |()| reply.ok());
     }

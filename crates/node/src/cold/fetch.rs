@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use shoal_env::{Bucket, Env, Lane, Task};
+use shoal_env::{Bucket, Env, Lane, Task, Unread};
 use shoal_format::block::VolumeId;
 use shoal_format::cold::{CHUNK_BYTES, Chunk};
 use tokio::sync::Semaphore;
@@ -31,6 +33,9 @@ pub struct Tier {
     pub(super) origin: u32,
     pub(super) uploads: Semaphore,
     pub(super) downloads: Semaphore,
+    /// How many fetches have failed as any other would have.
+    pub(super) outages: Arc<AtomicU64>,
+    pub(super) arrivals: super::stage::Arrivals,
     /// For files that are read without being staged. The last to be used is last.
     recent: Mutex<VecDeque<(Chunk, Fetch)>>,
 }
@@ -47,20 +52,27 @@ impl Tier {
             origin: core.volume.id().checksum(&[&copy.to_le_bytes(), origin].concat()) as u32,
             uploads: Semaphore::new(OBJECTS_AT_ONCE),
             downloads: Semaphore::new(STAGED_CHUNKS_AT_ONCE),
+            outages: Arc::default(),
+            arrivals: Default::default(),
             recent: Mutex::default(),
         }
     }
 
     pub(super) fn fetch(&self, chunk: Chunk) -> Task<Result<Bytes>> {
-        let (bucket, volume) = (self.bucket.clone(), self.volume);
+        let (bucket, volume, outages) = (self.bucket.clone(), self.volume, self.outages.clone());
         self.env.start(Lane::Bulk, async move {
-            let (name, stored) = chunk.place(volume);
-            let checked =
-                bucket.get(name.clone(), stored).await.and_then(|stored| match stored.split_last_chunk() {
-                    Some((data, sum)) if *sum == chunk.checksum(volume, data) => Ok(stored.slice_ref(data)),
-                    _ => Err(format!("the object {name} has been altered")),
+            let (name, bytes) = chunk.place(volume);
+            let mut stored = bucket.get(name.clone(), bytes.clone()).await;
+            // Another copy of the volume may have pruned it, or this one before it was restored.
+            if let Err(Unread::Missing(_)) = stored {
+                stored = bucket.get_deleted(name.clone(), bytes).await.inspect(|_| {
+                    tracing::warn!("the object {name} was read from its deleted version; run `shoal check`")
                 });
-            checked
+            }
+            outages.fetch_add(matches!(stored, Err(Unread::NoBucket(_))).into(), Relaxed);
+            stored
+                .map_err(String::from)
+                .and_then(|stored| Ok(stored.slice_ref(chunk.verify(volume, &stored)?)))
                 .inspect_err(|why| tracing::warn!("a released file can't be read: {why}"))
                 .map_err(Error::Cold)
         })

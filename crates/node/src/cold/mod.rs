@@ -104,6 +104,10 @@ impl Core {
 }
 
 impl Node {
+    pub fn bucket(&self) -> Option<Arc<dyn Bucket>> {
+        self.core.cold.get().map(|tier| tier.bucket.clone())
+    }
+
     /// Says where released files' data is, before any snapshot is opened. Nodes of one volume give the same `origin`,
     /// and those of an unclaimed copy another: each prunes only what was released under its own.
     pub fn attach_bucket(&self, bucket: Arc<dyn Bucket>, origin: &[u8]) {

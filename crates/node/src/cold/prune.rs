@@ -5,7 +5,9 @@
 //! snapshots ever will.
 //!
 //! A backup of the disks may still need the object, or these disks may be an old copy of a volume that does. Nothing here
-//! can tell, so it deletes only from a bucket where that can be undone.
+//! can tell, so it deletes only from a bucket where a deleted object can still be read.
+//!
+//! Only an inode says where its file's data is. So nothing is deleted while damage hides any, or may have taken some.
 
 use std::collections::BTreeSet;
 
@@ -13,9 +15,10 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use shoal_disk::recover::read_image;
 use shoal_format::cold::Pack;
-use shoal_format::inode::InodeRef;
+use shoal_format::inode::{FileType, InodeRef};
+use shoal_format::limits::MAX_NAME;
 use shoal_format::snapshot::{Problem, Snapshot};
-use shoal_format::{ExtentSet, Kind};
+use shoal_format::{ExtentSet, Ino, Kind, path_text};
 use shoal_tree::Scan;
 
 use super::FILES_AT_ONCE;
@@ -48,6 +51,10 @@ impl Node {
             return Err(Problem::HoldLost.into());
         }
         scanned.map(|()| drop(present))?;
+        // A repair writes its report before the damage is forgotten.
+        if !unused.is_empty() {
+            self.check_repairs().await?;
+        }
         // Temporary ones aren't listed. Nobody reads a file's contents from those.
         for snapshot in self.core.list_snapshots_anew().await? {
             let scanned = self.strike_named(&snapshot, &mut unused).await;
@@ -70,12 +77,37 @@ impl Node {
         Ok(pruned)
     }
 
+    /// Fails while `lost+found` has the report of a repair that lost something.
+    async fn check_repairs(&self) -> Result<()> {
+        // A repair adds `+` to that name until it comes to a directory that is root's alone.
+        let names = self.read_dir(Ino::ROOT, Some(b"lost+foun"), MAX_NAME).await?;
+        for (name, entry) in names.iter().filter(|(name, _)| name.starts_with(b"lost+found")) {
+            let dir = self.glance(entry.ino).await?;
+            if dir.file_type != FileType::Directory || dir.uid != 0 {
+                continue;
+            }
+            let first = self.read_dir(dir.ino, Some(b"repair-"), 1).await?.pop();
+            if let Some((report, _)) = first.filter(|(name, _)| name.starts_with(b"repair-")) {
+                return Err(Error::Cold(format!(
+                    "the bucket may have the only copy of files that a repair lost; restore what you want of those in /{}/{}, and then move that report away",
+                    path_text(name),
+                    path_text(&report)
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Takes the packs that a snapshot names out of `unused`. Damage fails it.
     async fn strike_named(&self, snapshot: &Snapshot, unused: &mut BTreeSet<Pack>) -> Result<()> {
         if unused.is_empty() {
             return Ok(());
         }
         let catalog = Box::pin(read_image(&self.core.volume, snapshot)).await?.0.catalog;
+        if catalog.main.shards.iter().any(|shard| !shard.damage.is_empty()) {
+            let why = "damage to the volume, or to a snapshot, hides files whose only copy may be in the bucket; run `shoal repair`, and delete the snapshots that have the damage";
+            return Err(Error::Cold(why.into()));
+        }
         let mut scan = Scan::of_snapshot(&self.core.volume, &catalog).await?;
         while !unused.is_empty()
             && let Some(items) = scan.next_batch().await?

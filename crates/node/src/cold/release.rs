@@ -6,10 +6,15 @@
 //! 4. Its sectors are freed, in steps. If that is cut short the file is whole, and releasing it again frees the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use shoal_env::Signal;
 use shoal_format::cold::{Chunk, Cold, OBJECT_BYTES, Pack, Replica};
 use shoal_format::inode::FileType;
 use shoal_format::limits::SECTOR;
@@ -65,9 +70,20 @@ impl Node {
             return Err(Error::Cold("this volume can't release files before `shoal upgrade`".into()));
         }
         let inos = BTreeSet::from_iter(inos.iter().copied());
-        self.core.durably(|| self.release_once(inos.clone())).await
+        let release = Release { node: self, is_full: AtomicBool::new(false), filled: Signal::default() };
+        self.core.durably(|| release.release_once(inos.clone())).await
     }
+}
 
+/// One call of [`Node::release`].
+struct Release<'a> {
+    node: &'a Node,
+    /// A change has waited for room in vain, as each of the rest would.
+    is_full: AtomicBool,
+    filled: Signal,
+}
+
+impl Release<'_> {
     async fn release_once(&self, inos: BTreeSet<Ino>) -> Result<Moved> {
         let (mut moved, mut sizes) = (Moved::default(), Vec::new());
         let survey = |ino| async move { (ino, self.survey(ino).await) };
@@ -92,21 +108,22 @@ impl Node {
                 Err(why) => *failure.lock() = Some(why),
             }
         }
+        self.check_room()?;
         failure.lock().take().map_or(Ok(moved), Err)
     }
 
     async fn survey(&self, ino: Ino) -> Result<Need> {
         let look = |txn: &mut Txn| Ok(need_of(&File::load(txn, ino, Intent::Read)?)?);
-        match self.core.transact(Effect::Reads, look).await? {
-            Need::Staging => self.stage_file(ino).await?,
+        match self.node.core.transact(Effect::Reads, look).await? {
+            Need::Staging => self.node.stage_file(ino).await?,
             need => return Ok(need),
         };
-        self.core.transact(Effect::Reads, look).await
+        self.node.core.transact(Effect::Reads, look).await
     }
 
     /// Small files share an object. A large one has a pack to itself.
     fn pack(&self, sizes: Vec<(Ino, u64)>) -> Result<Vec<Members>> {
-        let (env, origin) = (&self.core.env, self.core.tier()?.origin);
+        let (env, origin) = (&self.node.core.env, self.node.core.tier()?.origin);
         let first_of_pack = |len| {
             let random = u128::from(env.random()) << 64 | u128::from(env.random());
             Replica { pack: Pack { origin, random }, offset: 0, len }
@@ -135,7 +152,8 @@ impl Node {
             }
         };
         stream::iter(members.clone()).for_each_concurrent(FILES_AT_ONCE, mark).await;
-        self.core.sync().await?;
+        self.check_room()?;
+        self.node.core.sync().await?;
 
         let objects = stream::iter(0..members[0].1.len.div_ceil(OBJECT_BYTES)).map(Ok);
         let copied =
@@ -161,11 +179,25 @@ impl Node {
     /// Like deleting, releasing must work on a full volume.
     async fn tidy_file<T>(&self, ino: Ino, step: impl Fn(&mut Txn, &mut File) -> Step<T>) -> Result<T> {
         shoal_env::yield_now().await;
-        let tidying = self.core.transact(Effect::Tidies, |txn| {
+        self.check_room()?;
+        let tidying = self.node.core.transact(Effect::Tidies, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
             step(txn, &mut file)
         });
-        tidying.await
+        // Those that are waiting for their turns give up too.
+        match select(pin!(tidying), pin!(self.filled.when(|| self.is_full.load(Relaxed)))).await {
+            Either::Left((Err(Error::NoSpace), _)) | Either::Right(_) => {
+                self.is_full.store(true, Relaxed);
+                self.filled.raise();
+                Err(Error::NoSpace)
+            }
+            Either::Left((outcome, _)) => outcome,
+        }
+    }
+
+    fn check_room(&self) -> Result<()> {
+        let why = "the volume is too full to release any more; delete a snapshot, which keeps what is released, or some files";
+        if self.is_full.load(Relaxed) { Err(Error::Cold(why.into())) } else { Ok(()) }
     }
 
     async fn mark(&self, ino: Ino, replica: Replica) -> Result<()> {
@@ -181,7 +213,7 @@ impl Node {
 
     /// Writes one object of a pack, and verifies it.
     async fn upload(&self, members: &Members, number: u64, failures: &Failures) -> Result<()> {
-        let tier = self.core.tier()?;
+        let tier = self.node.core.tier()?;
         let _turn = tier.uploads.acquire().await;
         if failures.lock().len() == members.len() {
             return Ok(());
@@ -193,7 +225,13 @@ impl Node {
         let object = Bytes::from(reads.buffered(FILES_AT_ONCE).collect::<Vec<_>>().await.concat());
         let name = members[0].1.pack.object(tier.volume, number);
         tier.bucket.put(name.clone(), object.clone()).await.map_err(Error::Cold)?;
-        if tier.bucket.get(name.clone(), 0..object.len() as u64).await.map_err(Error::Cold)? != object {
+        if tier
+            .bucket
+            .get(name.clone(), 0..object.len() as u64)
+            .await
+            .map_err(|why| Error::Cold(why.into()))?
+            != object
+        {
             return Err(Error::Cold(format!("the object {name} reads back wrong, so its files were kept")));
         }
         Ok(())
@@ -202,14 +240,14 @@ impl Node {
     /// A chunk as it is stored. If its file has dropped out, it only keeps the others in their places.
     async fn seal(&self, ino: Ino, chunk: Chunk, failures: &Failures) -> Vec<u8> {
         let (start, len) = (chunk.bytes().start, (chunk.bytes().end - chunk.bytes().start) as usize);
-        let read = self.read_parts(ino, start, len, Reader::Program).await;
+        let read = self.node.read_parts(ino, start, len, Reader::Program).await;
         let mut stored = Vec::with_capacity(len + size_of::<u64>());
         read.iter().flatten().for_each(|part| stored.extend_from_slice(part));
         if stored.len() != len {
             failures.lock().entry(ino).or_insert(read.err().unwrap_or_else(changed));
             stored.resize(len, 0);
         }
-        stored.extend(chunk.checksum(self.core.volume.id(), &stored));
+        stored.extend(chunk.checksum(self.node.core.volume.id(), &stored));
         stored
     }
 

@@ -1,7 +1,13 @@
 //! Brings released files' data back to the disks, a chunk in each transaction. Anybody may go on where another stopped.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use shoal_format::Ino;
 use shoal_format::cold::{Chunk, Cold};
 use shoal_format::limits::SECTOR;
@@ -14,15 +20,43 @@ use crate::fs::{ACCESS_ACL, File, each_sector};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Caller, Error, Node, Result};
 
+/// How many bytes are still to come of each file that this node is staging.
+#[derive(Default)]
+pub struct Arrivals(Mutex<BTreeMap<Ino, Weak<AtomicU64>>>);
+
+impl Arrivals {
+    /// Counts a file in for as long as the result is kept, if it fits in `free` beside the others.
+    fn admit(&self, ino: Ino, bytes: u64, free: u64) -> Result<Arc<AtomicU64>> {
+        let all = &mut *self.0.lock();
+        all.retain(|_, left| left.strong_count() > 0);
+        if let Some(left) = all.get(&ino).and_then(Weak::upgrade) {
+            return Ok(left);
+        }
+        let others: u64 = all.values().filter_map(Weak::upgrade).map(|left| left.load(Relaxed)).sum();
+        // Its items take room too.
+        if bytes.saturating_add(others) > free - free / 16 {
+            return Err(Error::NoSpace);
+        }
+        let left = Arc::new(AtomicU64::new(bytes));
+        all.insert(ino, Arc::downgrade(&left));
+        Ok(left)
+    }
+}
+
 impl Node {
     /// Brings back those of these files that are offline. That is durable when this returns.
     pub async fn stage(&self, inos: &[Ino], caller: &Caller) -> Result<Moved> {
         let stage = |ino| async move { (ino, self.stage_for(ino, caller).await) };
         let staging = self.core.durably(|| async {
             let mut outcomes = stream::iter(inos.to_vec()).map(stage).buffer_unordered(FILES_AT_ONCE);
-            let mut moved = Moved::default();
+            let outages = || self.core.cold.get().map(|tier| tier.outages.load(Relaxed));
+            let (mut moved, before) = (Moved::default(), outages());
             while let Some((ino, outcome)) = outcomes.next().await {
-                moved.note(ino, outcome);
+                match outcome {
+                    // Each of the rest would wait as long, for the same.
+                    Err(why @ Error::Cold(_)) if outages() != before => return Err(why),
+                    outcome => moved.note(ino, outcome),
+                }
                 shoal_env::yield_now().await;
             }
             Ok(moved)
@@ -40,21 +74,25 @@ impl Node {
         if judging.await? { self.stage_file(ino).await } else { Err(Error::Denied) }
     }
 
-    /// Stages a file that is being opened. Where there is no room for it, it is read from the bucket instead.
-    pub async fn stage_to_open(&self, ino: Ino) -> Result<()> {
+    /// Stages a file that is about to be read. Where there is no room for it, it is read from the bucket instead.
+    pub async fn stage_to_read(&self, ino: Ino) -> Result<()> {
         match self.stage_file(ino).await {
             Ok(_) | Err(Error::NoSpace | Error::ReadOnly | Error::Snapshot(Problem::ReadOnly)) => Ok(()),
             Err(why) => Err(why),
         }
     }
 
-    /// Gives how many bytes were offline.
+    /// Gives how many bytes were offline. It begins only if all of them fit, since a part can't be released again.
     pub(super) async fn stage_file(&self, ino: Ino) -> Result<u64> {
         let look = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.cold().and_then(Cold::offline));
         let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else {
             return Ok(0);
         };
         let (tier, bytes) = (self.core.tier()?, offline.end - offline.start);
+        if self.core.image.is_some() {
+            return Err(Problem::ReadOnly.into());
+        }
+        let left = tier.arrivals.admit(ino, bytes, Box::pin(self.usage()).await?.available_bytes)?;
         while !offline.is_empty() {
             // In stretches, so that a huge file doesn't keep the others waiting for their turns.
             let chunks = Vec::from_iter(replica.chunks(offline.clone()).take(16 * CHUNKS_AHEAD));
@@ -67,6 +105,7 @@ impl Node {
                 if offline.contains(&chunk.bytes().start) {
                     offline =
                         self.core.transact(Effect::Adds, |txn| stage_chunk(txn, ino, chunk, &data)).await?;
+                    left.store(offline.end - offline.start, Relaxed);
                 }
             }
         }

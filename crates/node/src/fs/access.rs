@@ -10,7 +10,7 @@ use shoal_format::inode::Inode;
 use super::File;
 use crate::search::Covered;
 use crate::txn::{Step, Txn};
-use crate::{Error, Result};
+use crate::{Error, Node, Result};
 
 pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
@@ -60,6 +60,20 @@ impl Acl {
         self.0.iter().find(|rule| rule.class == class)
     }
 
+    /// The permission bits that give nobody more than these rules do. Anybody whom they name may be in the file's group, or not.
+    fn safe_mode(&self, owner: u32) -> u16 {
+        let mask = self.find(MASK).map_or(7, |rule| rule.allows);
+        self.0.iter().fold(0o777, |mode, rule| {
+            let masked = rule.allows & mask;
+            mode & match rule.class {
+                USER if rule.id != owner => 0o700 | masked << 3 | masked,
+                OWNING_GROUP => 0o707 | masked << 3,
+                GROUP => 0o770 | masked,
+                _ => 0o777,
+            }
+        })
+    }
+
     /// The rules that mirror the mode, each with its triplet's shift.
     fn mirrors(&mut self) -> impl Iterator<Item = (&mut Rule, u16)> {
         let group = if self.find(MASK).is_some() { MASK } else { OWNING_GROUP };
@@ -70,7 +84,22 @@ impl Acl {
     }
 }
 
+impl Node {
+    /// From now on a file with an ACL shows a mode that allows nobody more than the ACL does. It is for a server that
+    /// judges by the mode alone, and comes before any file or snapshot is used.
+    pub fn fold_acls_into_modes(&self) {
+        self.core.with(|state| state.folds_acls = true);
+    }
+}
+
 impl File {
+    /// See [`Node::fold_acls_into_modes`].
+    pub fn shown_mode(&self, txn: &Txn) -> Step<u16> {
+        let acl = if txn.state.folds_acls { self.xattr(txn, ACCESS_ACL)? } else { None };
+        let safe = acl.map_or(0o777, |acl| Acl::decode(&acl).map_or(0o700, |acl| acl.safe_mode(self.uid)));
+        Ok(self.mode & (!0o777 | safe))
+    }
+
     pub fn set_acl(&mut self, txn: &mut Txn, name: &[u8], value: Option<&[u8]>) -> Step<()> {
         txn.reshapes = true;
         match value.filter(|value| value.len() > VERSION.len()).map(Acl::decode).transpose()? {

@@ -73,13 +73,18 @@ impl File {
     /// missed, and its link count as 1, which by convention means "not counted".
     pub fn attr(&self, txn: &mut Txn) -> Attr {
         txn.state.note_look_at(self.ino);
-        if self.is_joint {
+        let attr = if self.is_joint {
             Attr { mtime: txn.wall_time(), ctime: txn.wall_time(), nlink: 1, ..self.stored_attr() }
         } else if txn.state.promises.may_be_dirty(self.ino) {
             self.attr_with_stores(txn.state)
         } else {
             self.stored_attr()
-        }
+        };
+        self.with_shown_mode(txn, attr)
+    }
+
+    pub fn with_shown_mode(&self, txn: &Txn, attr: Attr) -> Attr {
+        Attr { mode: self.shown_mode(txn).unwrap_or(self.mode & !0o077), ..attr }
     }
 
     /// A mapped hole that could have been stored to counts as used, as it counts as data in `seek`.
@@ -265,25 +270,22 @@ impl Node {
 
     /// Keeps a file readable, even once it has no name, until [`Node::close`]. One that was released is staged.
     pub async fn open(&self, ino: Ino) -> Result<()> {
-        self.open_staging_by(ino, || self.stage_to_open(ino)).await
-    }
-
-    /// The same, with `stage` called first if the file is offline. It need not do anything.
-    pub async fn open_staging_by<F>(&self, ino: Ino, stage: impl FnOnce() -> F) -> Result<()>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        let open = |even_offline: bool| {
-            self.core.transact(Effect::Reads, move |txn| {
-                let may_open = !File::load_to_open(txn, ino)?.is_offline() || even_offline;
-                if may_open { txn.open(ino).map(|()| true) } else { Ok(false) }
-            })
-        };
-        if !open(false).await? {
-            Box::pin(stage()).await?;
-            open(true).await?;
+        if self.open_unstaged(ino).await? {
+            // It must not stay open if this call is dropped meanwhile.
+            self.close(ino);
+            Box::pin(self.stage_to_read(ino)).await?;
+            self.open_unstaged(ino).await?;
         }
         Ok(())
+    }
+
+    /// The same, for a caller who may not read it. Says whether it is offline.
+    pub async fn open_unstaged(&self, ino: Ino) -> Result<bool> {
+        let opening = self.core.transact(Effect::Reads, move |txn| {
+            let is_offline = File::load_to_open(txn, ino)?.is_offline();
+            txn.open(ino).map(|()| is_offline)
+        });
+        opening.await
     }
 
     /// Opens a file once more that is open already.

@@ -70,6 +70,10 @@ impl File {
                 (file.mtime, file.ctime) = (changed, changed);
             }
         }
+        // `attr` can't wait for an ACL.
+        if !file.is_dying() {
+            file.shown_mode(txn)?;
+        }
         Ok(Some(file))
     }
 

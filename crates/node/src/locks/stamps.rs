@@ -191,7 +191,8 @@ impl Node {
     /// [`Node::stat`], for a busy directory. Its writers keep their locks and commit nothing, as a rule.
     pub async fn stat_busy(&self, dir: Ino) -> Result<Attr> {
         let stored = |txn: &mut Txn| {
-            File::load(txn, dir, Intent::Pass).map(|file| file.is_joint.then(|| file.stored_attr()))
+            let file = File::load(txn, dir, Intent::Pass)?;
+            Ok(file.is_joint.then(|| file.with_shown_mode(txn, file.stored_attr())))
         };
         let asking =
             |txn: &mut Txn| Ok(stored(txn)?.and_then(|it| Some((it, txn.state.sum_of_stamps(dir)?))));

@@ -44,7 +44,9 @@ impl Core {
             Some(image),
         );
         self.cold.get().inspect(|tier| _ = view.cold.set(Arc::clone(tier)));
+        let folds_acls = self.with(|state| state.folds_acls);
         view.with(|state| {
+            state.folds_acls = folds_acls;
             let all = Granted {
                 range: range::all(),
                 mode: Mode::Shared,

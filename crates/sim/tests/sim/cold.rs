@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use rand::RngExt;
+use shoal_env::Unread;
 use shoal_node::Caller;
 use shoal_sim::model::Op;
 
@@ -45,9 +46,16 @@ impl shoal_env::Bucket for Bucket {
         Ok(())
     }
 
-    async fn get(&self, name: String, bytes: Range<u64>) -> std::result::Result<bytes::Bytes, String> {
+    async fn get(&self, name: String, bytes: Range<u64>) -> std::result::Result<bytes::Bytes, Unread> {
         let object = self.request(|objects| objects.get(&name).cloned()).await;
-        Ok(object.ok_or("it has been pruned")?.slice(bytes.start as usize..bytes.end as usize))
+        Ok(object
+            .ok_or(Unread::Missing("it has been pruned".into()))?
+            .slice(bytes.start as usize..bytes.end as usize))
+    }
+
+    /// No version is kept, so that pruning too much shows.
+    async fn get_deleted(&self, _: String, _: Range<u64>) -> std::result::Result<bytes::Bytes, Unread> {
+        Err(Unread::Missing("it has been pruned".into()))
     }
 
     fn list(&self, _: String) -> BoxStream<'_, std::result::Result<(String, u64), String>> {
