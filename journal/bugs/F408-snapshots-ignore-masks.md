@@ -8,8 +8,8 @@ Found by a review of the code.
 
 **Fix.** Each lookup in a snapshot reads its caller's masks from its table of mounts (`fuse/control/confines.rs`). A mask hides the covered directory's inode, and whatever had its path from any directory above it (`node/snapshots/masks.rs`). Searches go by the same. Refusing all snapshots to a caller with any mask was simpler, but one tmpfs on a host would have ended restores for all its users.
 
-**What is left,** by reading: a caller that can make a user namespace can bind a snapshot and drop the masked mount from its table. That looks the same as a rootless container that was given a snapshot.
+The first version missed that a caller in a user namespace of its own can bind a snapshot, and drop the masked mount from its table. Such a caller is now refused unless its table has the volume's root.
 
 **Test.** The trials `snapshot-shows-a-covered-directory` and `masks-hold-in-a-snapshot`.
 
-**Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks.
+**Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks. A rootless container that is given only a snapshot's directory can't read it.

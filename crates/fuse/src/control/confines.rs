@@ -39,16 +39,19 @@ fn read(thread: u32, device: Device) -> Result<Confines> {
     let table = match mount_table::read(thread) {
         Ok(table) => table,
         // `/proc` hides other users from a node that isn't root's.
-        Err(error) if error.kind() == io::ErrorKind::NotFound && !crate::is_root() => Vec::new(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !crate::is_root() => {
+            return Ok(Confines::whole_volume());
+        }
         Err(_) => return Err(Error::Denied),
     };
     let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
-    let ours = || table.iter().filter(|mount| mount.device == device.as_bytes());
-    // A table shows only what is beneath the caller's root. In a user namespace of its own, anybody can move that.
-    if ours().next().is_none() && !Thread(thread).has_our_users() {
+    let whole =
+        table.iter().filter(|mount| mount.device == device.as_bytes() && mount.root == Path::new("/"));
+    let whole = Vec::from_iter(whole.map(|mount| mount.id));
+    // In a user namespace of its own, anybody can keep a snapshot and leave the masked mount out of its table.
+    if whole.is_empty() && !Thread(thread).has_our_users() {
         return Err(Error::Denied);
     }
-    let whole = ours().filter(|mount| mount.root == Path::new("/")).map(|mount| mount.id);
     Ok(Confines { masks: masks(&table, whole), ..Confines::whole_volume() })
 }
 

@@ -40,12 +40,13 @@ pub async fn find(
         None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
     });
     let (covered, mut confines) = looking.await?;
-    if is_in_snapshots(top) {
+    let hidden = if is_in_snapshots(top) {
         confines = confines::of_volume(node, asker, device).await?;
-    }
-    // The witness sees to any number of live masks.
-    let is_listed = confines.masks.is_some() || is_in_snapshots(top);
-    let hidden = if is_listed { node.hidden_by(&confines).await? } else { Hidden::default() };
+        node.hidden_by(&confines).await?
+    } else {
+        // The witness sees to any live masks that the table doesn't lead to.
+        node.hidden_by(&confines).await.unwrap_or_default()
+    };
     Ok(covered.within(confines, hidden))
 }
 
