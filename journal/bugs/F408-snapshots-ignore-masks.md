@@ -10,6 +10,10 @@ Found by a review of the code.
 
 The first version missed that a caller in a user namespace of its own can bind a snapshot, and drop the masked mount from its table. Such a caller is now refused unless its table has the volume's root.
 
-**Test.** The trials `snapshot-shows-a-covered-directory` and `masks-hold-in-a-snapshot`.
+It also believed the table's paths. A user who kept swapping the directory above a mask with another reached the masked file in 82 tries of 1,442. Reading the table twice wouldn't do, since the kernel moves a name only after we have answered the rename. So while a directory above a mask has a recent `ctime`, any file with the mask's last name is in doubt. Its lookup waits for up to 3 s, and is then refused.
+
+**What is left,** by reading: a user who keeps its renaming thread off the processor for over 3 s could still win that race. So could any, if the masked directory had another name in the snapshot. Asking the caller's kernel for the mask's parent would close it.
+
+**Test.** The trials `snapshot-shows-a-covered-directory`, `masks-hold-in-a-snapshot` and `moving-mask-holds-in-a-snapshot`.
 
 **Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks. A rootless container that is given only a snapshot's directory can't read it.

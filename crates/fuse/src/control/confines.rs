@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use shoal_format::Ino;
-use shoal_node::{Confines, Error, Node, Result};
+use shoal_node::{Confines, Error, Hidden, Node, Result};
 
 use super::conversation::Device;
 use crate::credentials::Thread;
@@ -16,8 +16,26 @@ use crate::owners::Asker;
 /// For the paths of one caller's masks.
 const MOST_BYTES: usize = 1 << 20;
 
+/// What the caller's masks hide in this view of a snapshot. Unless that `is_enough`, it waits a while for them to settle.
+pub async fn hidden_in(
+    view: &Node,
+    asker: Asker,
+    device: Device,
+    is_enough: impl Fn(&Hidden) -> bool,
+) -> Result<Hidden> {
+    let until = view.env().now() + Confines::SETTLING;
+    loop {
+        let is_last = view.env().now() > until;
+        let hidden = view.hidden_by(&of_volume(view, asker, device).await?).await?;
+        if is_enough(&hidden) || is_last {
+            return Ok(hidden);
+        }
+        view.env().sleep(Confines::SETTLING / 16).await;
+    }
+}
+
 /// The masks on all the caller's mounts of the volume's root, through which it may have come to `.snapshots`.
-pub async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines> {
+async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines> {
     // One that we can't see is in an outer namespace, and so in no container of ours.
     if asker.thread == 0 || asker.may_unmount() {
         return Ok(Confines::whole_volume());

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxAttributes, StatxFlags};
 use shoal_format::Ino;
-use shoal_node::{Confines, Covered, Error, Hidden, Node, Result};
+use shoal_node::{Confines, Covered, Error, Node, Result};
 
 use super::confines;
 use super::conversation::Device;
@@ -39,10 +39,9 @@ pub async fn find(
         None if callers::may_trace(thread) => Err(Error::Retry),
         None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
     });
-    let (covered, mut confines) = looking.await?;
+    let (covered, confines) = looking.await?;
     let hidden = if is_in_snapshots(top) {
-        confines = confines::of_volume(node, asker, device).await?;
-        node.hidden_by(&confines).await?
+        confines::hidden_in(node, asker, device, |hidden| !hidden.has_doubts()).await?
     } else {
         // The witness sees to any live masks that the table doesn't lead to.
         node.hidden_by(&confines).await.unwrap_or_default()

@@ -4,7 +4,7 @@
 //! removed them. They must still show, or `cp -a` couldn't restore them. And the kernel knows nothing of masks there.
 
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, Result};
+use shoal_node::{Attr, Error, FileType, Hidden, Result};
 
 use super::{Located, Snapshots};
 use crate::control::confines;
@@ -27,12 +27,10 @@ impl Snapshots {
         if is_device && !asker.may_make_devices() && !asker.administers() {
             return Err(Error::Denied);
         }
-        let confines = confines::of_volume(&dir.view, asker, self.mounted.device()).await?;
-        if dir.view.hidden_by(&confines).await?.contains(dir.ino, name, found.ino) {
-            Err(Error::Denied)
-        } else {
-            Ok(())
-        }
+        let is_hidden = |hidden: &Hidden| hidden.contains(dir.ino, name, found.ino);
+        let is_sure = |hidden: &Hidden| !is_hidden(hidden) || !hidden.has_guessed();
+        let hidden = confines::hidden_in(&dir.view, asker, self.mounted.device(), is_sure).await?;
+        if is_hidden(&hidden) { Err(Error::Denied) } else { Ok(()) }
     }
 
     /// For the `open` of an `execve`.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 
 use super::found::Found;
-use crate::{Confines, Hidden, Result};
+use crate::{Confines, Error, Hidden, Result};
 
 /// Follows paths as the caller would.
 pub trait Witness: Send + Sync {
@@ -81,6 +81,9 @@ impl Covered {
 
     /// Keeps the hits before the first that goes astray.
     pub(super) async fn vouch_for(&self, found: Found) -> Result<(Found, Option<Astray>)> {
+        if self.listed.as_ref().is_some_and(|listed| listed.1.has_guessed()) {
+            return Err(Error::Retry);
+        }
         let Some(watched) = self.watched.as_ref().filter(|_| !found.hits.is_empty()) else {
             return Ok((found, None));
         };

@@ -2,16 +2,23 @@
 //!
 //! A *mask* is a mount that covers a live name. Mounts have no past, so in a snapshot a mask hides all that it could stand
 //! for: the covered directory wherever that was, and whatever had the mask's path, from any of the directories above it.
+//!
+//! A mask's path comes from the kernel's table, and a rename above the mask makes it lead elsewhere. Only its last name can't
+//! change. So while a directory on the way may just have been renamed, any file of that name is *in doubt*.
 
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::lock::Intent;
+use shoal_format::snapshot::DIRECTORY;
 use shoal_format::{Ino, Key};
 
+use crate::fs::File;
 use crate::state::Core;
 use crate::txn::Effect;
 use crate::{Error, Node, Result};
@@ -35,6 +42,7 @@ pub struct Masks {
     /// Each path, and the directories in which its names are looked up.
     ways: Vec<(PathBuf, Vec<Ino>)>,
     covered: Vec<(Key, Entry)>,
+    in_doubt: BTreeSet<Vec<u8>>,
 }
 
 /// What is out of reach in one snapshot.
@@ -42,6 +50,8 @@ pub struct Masks {
 pub struct Hidden {
     names: BTreeSet<Key>,
     directories: BTreeSet<Ino>,
+    in_doubt: BTreeSet<Vec<u8>>,
+    has_guessed: AtomicBool,
 }
 
 /// A state of the volume in which names can be looked up.
@@ -77,7 +87,25 @@ async fn follow(names: &impl Names, from: Ino, path: &Path) -> Result<(Vec<Ino>,
     Ok((dirs, last))
 }
 
+/// Whether any of these has a `ctime` that a recent rename could have given it.
+async fn may_have_moved(live: &Core, dirs: &[Ino]) -> Result<bool> {
+    for &dir in dirs {
+        let reading = live.transact(Effect::Reads, |txn| {
+            txn.state.locks.expect_directory(dir);
+            let (found, now) = (File::find(txn, dir, Intent::Pass)?, txn.wall_time());
+            Ok(found.is_none_or(|dir| dir.ctime.0.abs_diff(now.0) < Confines::SETTLING.as_nanos() as _))
+        });
+        if reading.await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 impl Confines {
+    /// For so long after a directory has changed, the table may have its former path.
+    pub const SETTLING: Duration = Duration::from_secs(3);
+
     pub fn whole_volume() -> Self {
         Self { root: (Ino::ROOT, PathBuf::new()), masks: Some(Vec::new()) }
     }
@@ -91,9 +119,13 @@ impl Confines {
             (dir, path) if path.as_os_str().is_empty() => *dir,
             (dir, path) => follow(live, *dir, path).await?.1.ok_or(NO_ROOT)?.1.ino,
         };
-        let mut masks = Masks { root, ways: Vec::new(), covered: Vec::new() };
+        let mut masks = Masks { root, ways: Vec::new(), covered: Vec::new(), in_doubt: BTreeSet::new() };
         for path in self.masks.as_ref().ok_or(TOO_MANY)? {
             let (dirs, last) = follow(live, root, path).await?;
+            let can_move = path.iter().count() > 1 && !path.starts_with(DIRECTORY);
+            if can_move && (last.is_none() || may_have_moved(live, &dirs[1..]).await?) {
+                masks.in_doubt.extend(path.file_name().map(|name| name.as_bytes().to_vec()));
+            }
             masks.ways.push((path.clone(), dirs));
             masks.covered.extend(last);
         }
@@ -120,13 +152,26 @@ impl Masks {
 
 impl Hidden {
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.directories.is_empty()
+        self.names.is_empty() && self.directories.is_empty() && self.in_doubt.is_empty()
     }
 
-    /// `ino` has this name in `dir`.
+    /// `ino` has this name in `dir`. One that is in doubt counts too, so ask [`Hidden::has_guessed`] afterwards.
     pub fn contains(&self, dir: Ino, name: &[u8], ino: Ino) -> bool {
-        self.directories.contains(&ino)
-            || !self.names.is_empty() && self.names.contains(&Key::entry(dir, name))
+        let is_sure = self.directories.contains(&ino)
+            || !self.names.is_empty() && self.names.contains(&Key::entry(dir, name));
+        let is_guess = !is_sure && self.in_doubt.contains(name);
+        if is_guess {
+            self.has_guessed.store(true, Relaxed);
+        }
+        is_sure || is_guess
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.in_doubt.is_empty()
+    }
+
+    pub fn has_guessed(&self) -> bool {
+        self.has_guessed.load(Relaxed)
     }
 }
 
@@ -140,6 +185,9 @@ impl Node {
             Some(image) => image.live.upgrade().ok_or(Error::Left)?,
             None => self.core.clone(),
         };
-        confines.resolve(&live).await?.hidden_in(&*self.core).await
+        let masks = confines.resolve(&live).await?;
+        let hidden = masks.hidden_in(&*self.core).await?;
+        // In the live volume, a witness finds the masks that have moved.
+        Ok(if self.core.image.is_some() { Hidden { in_doubt: masks.in_doubt, ..hidden } } else { hidden })
     }
 }
