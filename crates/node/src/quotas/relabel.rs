@@ -19,7 +19,7 @@ use tracing::warn;
 use super::Liability;
 use crate::fs::File;
 use crate::state::{Core, State};
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Step, Txn, Urgency};
 use crate::{Error, Result};
 
 /// Subdirectories go first, so these also bound the marks at each level.
@@ -118,7 +118,7 @@ impl Core {
             return Err(Error::unexpected());
         };
         for (dir, lost) in dirs {
-            let adopting = self.transact(Effect::Tidies, |txn| {
+            let adopting = self.transact_as(Urgency::Guess, Effect::Tidies, |txn| {
                 let dir = File::find(txn, dir, Intent::Write)?;
                 let Some(mut dir) =
                     dir.filter(|dir| dir.label.relabelling.is_some_and(|mark| mark.by == lost))
@@ -171,7 +171,7 @@ impl Core {
     /// Says whether the pass goes on.
     async fn step(&self, pass: &mut Pass) -> Result<bool> {
         let names = pass.from.clone()..range::kind(pass.from.ino, Kind::Entry).end;
-        let listing = self.transact(Effect::Reads, |txn| {
+        let listing = self.transact_as(Urgency::Chore, Effect::Reads, |txn| {
             let Some(dir) = pass.directory(txn, Intent::Pass)? else { return Ok(None) };
             txn.lock(names.clone(), Intent::Read)?;
             Ok(Some((dir.label.relabelling, txn.scan(&names, NAMES_AT_ONCE)?)))
@@ -200,7 +200,7 @@ impl Core {
             *pass = Pass::through(pass.from.ino);
             return Err(shoal_disk::Error::Lost.into());
         }
-        let unmarking = self.transact(Effect::Tidies, |txn| {
+        let unmarking = self.transact_as(Urgency::Chore, Effect::Tidies, |txn| {
             let Some(mut dir) = pass.directory(txn, Intent::Write)? else { return Ok(()) };
             dir.label.relabelling = None;
             dir.store(txn)

@@ -132,7 +132,8 @@ impl Core {
         effect: Effect,
         body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> impl Future<Output = Result<T>> {
-        self.run_op(Urgency::Need, None, keys, effect, body)
+        let urgency = if effect == Effect::Tidies { Urgency::Chore } else { Urgency::Need };
+        self.run_op(urgency, None, keys, effect, body)
     }
 
     /// For work that no program is waiting for.
