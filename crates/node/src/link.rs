@@ -129,8 +129,10 @@ impl Link {
     pub fn abandon_calls(&mut self) {
         self.awaiting_close.clear();
         // The change may have been committed, and the next incarnation can tell of it just as well.
-        self.pending
-            .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::Announce(..), .. }));
+        self.pending.retain(|_, pending| match &pending.message {
+            ToServer::Call { call: Call::Announce(_, notice), .. } => !notice.asks_for_commit(),
+            _ => false,
+        });
     }
 
     /// Some of them rest on locks that we held. Their operations ask again.

@@ -202,7 +202,10 @@ impl Node {
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         let attr = self.set_attr_here(ino, &set).await?;
-        self.searches_know(ino).await.map(|_| attr)
+        if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+            self.searches_know(ino).await?;
+        }
+        Ok(attr)
     }
 
     /// The same, without waiting until [other nodes' searches know](Node::searches_know).
