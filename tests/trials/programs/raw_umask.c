@@ -1,4 +1,4 @@
-// Makes files in the working directory, sets its umask to 077 past the C library (through it with CONTROL=1), and makes `secret`.
+// Makes files in the working directory, sets its umask to 077 past the C library (through it with CONTROL=1), and makes more, named `secret-N`.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,5 +18,5 @@ int main(void) {
     long call = SYS_umask;
     if (getenv("CONTROL")) umask(077);
     else __asm__ volatile("syscall" : "+a"(call) : "D"(077L) : "rcx", "r11", "memory");
-    make("secret");
+    for (int number = 0; number < 300; number++) sprintf(name, "secret-%d", number), make(name);
 }

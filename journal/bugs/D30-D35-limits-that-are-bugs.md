@@ -1,0 +1,12 @@
+# D30 to D35: limits that are losses, wrong answers or errors (open)
+
+The manual called these limits. Each now has a trial that is expected to fail. No fix was tried, and the last column is by reasoning.
+
+| | Trial | What it shows | Is a fix left? |
+|---|---|---|---|
+| D30 | `witnesses-go-back-with-the-disk` | An old disk opens if its witnesses went back with it | No: every byte that they can read is as it would be after a loss of power at that moment. The last second of notes could be saved by syncing each before its commit is answered; the trial doesn't cover that |
+| D31 | `witnesses-left-out-of-a-claim` | A disk opens for witnesses that a claim left out | No: nothing that they hold or reach has heard of the claim, so it is a plain restart to them |
+| D32 | `long-appends-interleave` | Two nodes' appends of 32 MiB are mixed | None is known. FUSE sends a long write in pieces, and doesn't mark the last |
+| D33 | `lease-ignores-another-node` | A write lease is granted on a file that another node has open | None is known. FUSE passes on neither leases nor watches |
+| D34 | `allocated-room-is-taken` | A write after `posix_fallocate` gets `ENOSPC` | A ledger of reserved space would cover the first write. Every overwrite needs new sectors |
+| D35 | `description-locks-get-a-false-deadlock` | A description lock gets `EDEADLK`, where ext4 waits | The request doesn't say which kind of lock it is. The node could read the call of a program that it can see |
