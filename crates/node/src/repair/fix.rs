@@ -18,7 +18,7 @@ use shoal_format::tag::NAMELESS_XATTR;
 use shoal_format::totals::Sums;
 use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr};
 
-use super::survey::Survey;
+use super::survey::{Survey, is_roots_alone};
 use super::{Fate, Finding};
 use crate::fs::{DEFAULT_ACL, File, vacancy};
 use crate::items::Value;
@@ -26,7 +26,7 @@ use crate::quotas::Liability;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, New, Node, Result};
 
-const LOST_AND_FOUND: &str = "lost+found";
+pub const LOST_AND_FOUND: &str = "lost+found";
 const PRIVATE_DIRECTORY: u16 = 0o700;
 const PRIVATE_FILE: u16 = 0o600;
 const ITEMS_AT_ONCE: usize = 32;
@@ -36,7 +36,7 @@ pub async fn all(
     node: &Node,
     who: Incarnation,
     survey: &Survey,
-    findings: &[Finding],
+    findings: &mut [Finding],
 ) -> Result<Option<String>> {
     let fixer = Fixer { node, who, survey };
     for (key, entry) in &survey.entries {
@@ -50,9 +50,11 @@ pub async fn all(
     }
 
     let mut report = None;
-    if let Some(text) = report_text(findings) {
+    if report_text(findings).is_some() {
         // First, since the names of what is lost are about to go.
         let ((found, path), name) = (fixer.lost_and_found().await?, format!("repair-{who}.txt"));
+        findings.iter_mut().flat_map(|finding| &mut finding.found_in).for_each(|dir| dir.clone_from(&path));
+        let text = report_text(findings).unwrap_or_default();
         let file = node.create(found, name.as_bytes(), New::file(PRIVATE_FILE)).await?;
         node.write(file.ino, 0, text.as_bytes()).await?;
         report = Some(format!("{path}/{name}"));
@@ -180,22 +182,17 @@ impl Fixer<'_> {
         Ok(())
     }
 
-    /// One that a user has made, or may write to, won't do.
+    /// A user may have taken the survey's name since.
     async fn lost_and_found(&self) -> Result<(Ino, String)> {
-        let mut name = String::from(LOST_AND_FOUND);
+        let mut name = self.survey.lost_and_found();
         loop {
-            let key = Key::entry(Ino::ROOT, name.as_bytes());
-            if self.survey.casualties.values().any(|it| !it.is_dir() && it.names.contains_key(&key)) {
-                name.push('+');
-                continue;
-            }
             let dir =
                 match self.node.create(Ino::ROOT, name.as_bytes(), New::directory(PRIVATE_DIRECTORY)).await {
                     Err(Error::Exists) => self.node.lookup(Ino::ROOT, name.as_bytes()).await,
                     made => made,
                 };
             match dir {
-                Ok(dir) if dir.file_type == FileType::Directory && dir.uid == 0 && dir.mode & 0o077 == 0 => {
+                Ok(dir) if dir.file_type == FileType::Directory && is_roots_alone(dir.uid, dir.mode) => {
                     return Ok((dir.ino, name));
                 }
                 Err(error) => return Err(error),

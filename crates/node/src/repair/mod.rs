@@ -22,7 +22,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_format::file_lock::{Family, FileLock, LockOwner};
-use shoal_format::limits::SECTOR;
 use shoal_format::repair::{Stage, is_within};
 use shoal_format::shard::{Damage, MainTree, Shard};
 use shoal_format::wire::Order;
@@ -34,6 +33,8 @@ use self::survey::Survey;
 use crate::{Error, Node, Result};
 
 const LEAVES_AT_ONCE: usize = 256;
+/// Beyond its copies and its report, for the commits that add those.
+const SPARE_BYTES: u64 = 2 << 20;
 /// How often the leader is told of a bad page that it doesn't list.
 const REPORTS: usize = 8;
 /// For a leader to answer, or for a trouble to pass. One that is still at work is asked again.
@@ -108,8 +109,8 @@ impl<'a> Repair<'a> {
         let core = &self.node.core;
         claim::all(core, &plan.in_doubt, plan.next_ino).await?;
         fix::wait_until_closed(self.node, &plan.moved_files, &plan.findings).await?;
-        let needed =
-            plan.copied_bytes + fix::report_text(&plan.findings).map_or(0, |text| text.len() as u64 + SECTOR);
+        let needed = plan.copied_bytes
+            + fix::report_text(&plan.findings).map_or(0, |text| text.len() as u64 + SPARE_BYTES);
         if needed > self.node.usage().await?.available_bytes {
             let needed = needed.div_ceil(1 << 20);
             return Err(Error::Refused(format!(
@@ -124,8 +125,8 @@ impl<'a> Repair<'a> {
         if !is_within(&survey.in_doubt, &plan.in_doubt) {
             return Err(Error::Refused("more damage has been found; run the command again".into()));
         }
-        let findings = report::findings(&survey);
-        let report = fix::all(self.node, self.who, &survey, &findings).await?;
+        let mut findings = report::findings(&survey);
+        let report = fix::all(self.node, self.who, &survey, &mut findings).await?;
         self.node.sync().await?;
         self.order(Stage::Release).await?;
         Ok(RepairPlan { findings, report, ..plan })

@@ -18,11 +18,16 @@ use shoal_format::{Ino, Key, Kind};
 use shoal_tree::Scan;
 
 use super::Fate;
+use super::fix::LOST_AND_FOUND;
 use crate::Result;
 use crate::state::Core;
 
 /// A merge may reuse any block meanwhile. But so many failures in a row at one key are new damage.
 const ATTEMPTS: u32 = 16;
+
+pub fn is_roots_alone(uid: u32, mode: u16) -> bool {
+    uid == 0 && mode & 0o077 == 0
+}
 
 #[derive(Default)]
 pub struct Survey {
@@ -40,6 +45,9 @@ pub struct Survey {
     pub has_quota_trees: bool,
     /// Directories that are no casualties, but whose attributes are in doubt.
     pub have_lost_attributes: BTreeSet<Ino>,
+    /// The root's names that begin with `lost+found`, and its directories that are root's alone.
+    rival_names: BTreeMap<Key, Ino>,
+    private: BTreeSet<Ino>,
     /// The entry of every other directory, for paths.
     pub directory_names: BTreeMap<Ino, Key>,
 }
@@ -118,6 +126,23 @@ impl Survey {
     pub fn moved_files(&self) -> BTreeSet<Ino> {
         let files = self.casualties.iter().filter(|(_, it)| !it.is_dir()).map(|(ino, _)| *ino);
         files.filter(|ino| self.fate(*ino) == Some(Fate::Moved)).collect()
+    }
+
+    /// The name of the directory for moved files. One that a user has made, or may write to, won't do.
+    pub fn lost_and_found(&self) -> String {
+        let is_reset = |ino| {
+            self.have_lost_attributes.contains(&ino)
+                || self.casualties.get(&ino).is_some_and(Casualty::is_dir)
+        };
+        let mut name = String::from(LOST_AND_FOUND);
+        loop {
+            let key = Key::entry(Ino::ROOT, name.as_bytes());
+            let restored = self.entries.get(&key).and_then(|entry| entry.map(|entry| entry.ino));
+            match restored.or(self.rival_names.get(&key).copied()) {
+                Some(ino) if !self.private.contains(&ino) && !is_reset(ino) => name.push('+'),
+                _ => return name,
+            }
+        }
     }
 
     pub fn copied_bytes(&self) -> u64 {
@@ -204,6 +229,8 @@ impl Survey {
                 }
                 if inode.nlink > 0 && inode.is_dir() {
                     self.directory_names.insert(ino, Key::entry(inode.parent, &inode.name));
+                    let is_private = inode.parent == Ino::ROOT && is_roots_alone(inode.uid, inode.mode);
+                    self.private.extend(is_private.then_some(ino));
                     self.have_lost_attributes.extend(self.doubts_attributes(ino, &inode).then_some(ino));
                 }
                 if inode.nlink > 0 && ino != Ino::ROOT {
@@ -240,6 +267,9 @@ impl Survey {
             }
             self.entries.entry(key).or_default();
             return;
+        }
+        if key.ino == Ino::ROOT && key.rest.starts_with(LOST_AND_FOUND.as_bytes()) {
+            self.rival_names.insert(key.clone(), entry.ino);
         }
         self.see_child_of(key.ino);
         self.count_links(key.ino, -i64::from(entry.file_type == FileType::Directory));
