@@ -200,7 +200,19 @@ impl KeptModes {
         self.note(attr, if attr.ino == Ino::ROOT { Stage::Offered } else { Stage::TakenIn }, |_| ());
     }
 
-    /// The same, in the answer to a `SETATTR`.
+    /// The same, for an answer whose mode has been through [`Self::doubt`]. If the kernel has taken in a later one since, it will disregard this.
+    pub fn offer_again(&self, attr: &Attr) {
+        if !self.files.lock().get(&attr.ino).is_some_and(|file| file.stage == Stage::TakenIn) {
+            self.offer(attr);
+        }
+    }
+
+    /// The last that was noted.
+    pub fn last(&self, ino: Ino) -> Option<Permissions> {
+        self.files.lock().get(&ino).map(|file| file.mode)
+    }
+
+    /// For a mode in the answer to a `SETATTR`.
     pub fn set(&self, attr: &Attr) {
         self.note(attr, Stage::Set, |file| {
             if file.stage == Stage::Offered {

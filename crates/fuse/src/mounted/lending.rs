@@ -32,7 +32,11 @@ impl Mounted {
         let may_lend = || {
             if is_dir { self.may_lend_directory() } else { !self.revoker.open_files.has_readers(attr.ino) }
         };
-        if thread == 0 || !may_lend() || outside::is_calling(thread) {
+        if thread == 0 && is_dir {
+            self.known.update(attr);
+            self.kept_modes.offer_again(attr);
+            return reply.attr(&Duration::ZERO, &convert::attr(attr));
+        } else if thread == 0 || !may_lend() || outside::is_calling(thread) {
             return self.attr(reply, attr);
         }
         let timeout =

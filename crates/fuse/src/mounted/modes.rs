@@ -25,26 +25,44 @@ const UNDER_LOCK: Duration = Duration::from_secs(1);
 impl Mounted {
     /// The attributes for a request with no handle, after which the kernel may check a permission.
     pub async fn get_mode(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        let mut attr = self.get_attr(asker, ino).await?;
-        for readings in 1.. {
-            let doubt = self.kept_modes.doubt(&attr);
-            if asker.uid != 0 || asker.thread == 0 && attr.uid != 0 {
-                self.kept_modes.note_check(ino);
+        let mut readings = 0;
+        let attr = loop {
+            readings += 1;
+            let (attr, is_latest) = self.read_mode(asker, ino, readings == READINGS).await?;
+            if is_latest || readings == READINGS {
+                break attr;
             }
-            let Some(doubt) = doubt.filter(|_| !outside::is_calling(asker.thread)) else { break };
-            Box::pin(self.end_doubt(asker.thread, &attr, &doubt)).await?;
-            // If our look brought a newer mode, the kernel goes by that. This answer would hide it from the node.
-            if self.kept_modes.settle(doubt) || readings == READINGS {
-                break;
-            }
-            attr = Box::pin(self.get_attr(asker, ino)).await?;
-        }
-        if asker.thread == 0 {
-            Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
-            Box::pin(self.watch_for_narrowing(ino)).await;
-        }
+        };
         self.spare_link_count(asker, &attr).await;
         Ok(attr)
+    }
+
+    /// Also says false if a newer mode has been sent meanwhile. The kernel goes by that, and this answer would pass for
+    /// a change back, which costs a caller one of its two tries. Unless it `is_final`, it then may not have been noted.
+    async fn read_mode(&self, asker: Asker, ino: Ino, is_final: bool) -> Result<(Attr, bool)> {
+        let before = self.kept_modes.last(ino);
+        let attr = self.get_attr(asker, ino).await?;
+        let is_latest = || self.kept_modes.last(ino) == Some((attr.mode, attr.uid, attr.gid));
+        if !is_final && self.kept_modes.last(ino) != before && !is_latest() {
+            return Ok((attr, false));
+        }
+        let doubt = self.kept_modes.doubt(&attr);
+        if asker.uid != 0 || asker.thread == 0 && attr.uid != 0 {
+            self.kept_modes.note_check(ino);
+        }
+        if let Some(doubt) = doubt.filter(|_| !outside::is_calling(asker.thread)) {
+            Box::pin(self.end_doubt(asker.thread, &attr, &doubt)).await?;
+            if !self.kept_modes.settle(doubt) && !is_final {
+                return Ok((attr, false));
+            }
+        }
+        if asker.thread != 0 {
+            return Ok((attr, true));
+        }
+        Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
+        Box::pin(self.watch_for_narrowing(ino)).await;
+        let is_latest = is_latest();
+        Ok((attr, is_latest))
     }
 
     /// Has the kernel take in a file's present mode and owner, if it can be made to.
