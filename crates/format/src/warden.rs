@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Ino;
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum ToWarden {
     /// The leader now waits for this warden.
@@ -15,7 +17,7 @@ pub enum ToWarden {
     Ask(u64),
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum FromWarden {
     /// Where a later leader finds it. This comes first.
     Listens(Option<SocketAddr>),
@@ -26,4 +28,6 @@ pub enum FromWarden {
     Leaving,
     /// Every thread of the node has ended, and the kernel has nothing left. So nothing goes by its lease any more.
     NodeDied,
+    /// The files that are running as programs on the silent node's mount. It comes before `Cleared`, since protocol 17.
+    Running(Vec<Ino>),
 }

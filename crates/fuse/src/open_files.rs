@@ -9,9 +9,9 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! two words are the warden's, and the rest are entries of seven: an inode's number or zero, its last setter's thread,
+//! two words are the warden's, and the rest are entries of eight: an inode's number or zero, its last setter's thread,
 //! request and lock, zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`),
-//! zero or a thread that may be clearing its pages (`clearers`), and zero or the last to seek to its end (`seekers`).
+//! zero or a thread that may be clearing its pages (`clearers`), zero or the last to seek to its end (`seekers`), and how many programs run it.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -31,7 +31,7 @@ use crate::setters::Setter;
 pub const ENDLESS: u64 = 0x40b6_d3a5 << 32;
 const WORD: usize = size_of::<u64>();
 const HEAD: usize = 2 * WORD;
-const ENTRY: usize = 7 * WORD;
+const ENTRY: usize = 8 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
 
@@ -51,6 +51,7 @@ struct Handles {
 
 struct Listed {
     readers: u32,
+    runners: u32,
     place: u64,
 }
 
@@ -109,8 +110,8 @@ impl OpenFiles {
                 *places += 1;
                 HEAD as u64 + (*places - 1) * ENTRY as u64
             });
-            self.write(place, [ino.0, 0, 0, 0, Appended::word(appended.get(&ino)), 0, 0]);
-            Listed { readers: 0, place }
+            self.write(place, [ino.0, 0, 0, 0, Appended::word(appended.get(&ino)), 0, 0, 0]);
+            Listed { readers: 0, runners: 0, place }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
     }
@@ -120,9 +121,21 @@ impl OpenFiles {
         let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
         file.readers -= 1;
         if file.readers == 0 {
-            self.write(file.place, [0; 7]);
+            self.write(file.place, [0; 8]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
+    }
+
+    /// So many more of its readers run it as a program.
+    pub fn add_runners(&self, ino: Ino, count: i32) {
+        if let Some(file) = self.handles.lock().of_files.get_mut(&ino) {
+            file.runners = file.runners.saturating_add_signed(count);
+            self.write(file.place + 7 * WORD as u64, [file.runners.into()]);
+        }
+    }
+
+    pub fn running(&self) -> Vec<Ino> {
+        self.entries().into_iter().filter(|[.., runners]| *runners != 0).map(|[ino, ..]| Ino(ino)).collect()
     }
 
     pub fn add_appender(&self, ino: Ino) {
@@ -153,7 +166,7 @@ impl OpenFiles {
 
     /// The listed files that are open for appending too, each with its thread.
     pub fn appenders(&self) -> Vec<(Ino, u32)> {
-        let appended = |[ino, .., word, _, _]: [u64; 7]| Some((Ino(ino), word.checked_sub(1)? as u32));
+        let appended = |[ino, .., word, _, _, _]: [u64; 8]| Some((Ino(ino), word.checked_sub(1)? as u32));
         self.entries().into_iter().filter_map(appended).collect()
     }
 
@@ -189,7 +202,7 @@ impl OpenFiles {
     pub fn clearers(&self) -> Vec<u32> {
         self.entries()
             .into_iter()
-            .map(|[.., thread, _]| thread as u32)
+            .map(|[.., thread, _, _]| thread as u32)
             .filter(|thread| *thread != 0)
             .collect()
     }
@@ -202,12 +215,16 @@ impl OpenFiles {
 
     /// Most of them are long done.
     pub fn seekers(&self) -> Vec<u32> {
-        self.entries().into_iter().map(|[.., thread]| thread as u32).filter(|thread| *thread != 0).collect()
+        self.entries()
+            .into_iter()
+            .map(|[.., thread, _]| thread as u32)
+            .filter(|thread| *thread != 0)
+            .collect()
     }
 
     /// The files whose last setter is outside our process namespace, and hasn't been struck off.
     pub fn with_unseen_setters(&self) -> Vec<Ino> {
-        let is_unseen = |[_, thread, request, ..]: &[u64; 7]| *thread == 0 && *request != 0;
+        let is_unseen = |[_, thread, request, ..]: &[u64; 8]| *thread == 0 && *request != 0;
         self.entries().into_iter().filter(is_unseen).map(|[ino, ..]| Ino(ino)).collect()
     }
 
@@ -250,10 +267,10 @@ impl OpenFiles {
         }
     }
 
-    fn entries(&self) -> Vec<[u64; 7]> {
+    fn entries(&self) -> Vec<[u64; 8]> {
         let mut bytes = vec![0; self.list.metadata().map_or(HEAD, |list| list.len() as usize) - HEAD];
         let _ = self.list.read_exact_at(&mut bytes, HEAD as u64);
-        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<7>().0.iter();
+        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<8>().0.iter();
         entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }
 }

@@ -196,6 +196,9 @@ impl Voucher {
 
     pub fn answer(&self, Question(outbox, number): Question) {
         self.desk.question.lock().take_if(|latest| latest.1 == number);
+        if outbox.protocol() >= 17 {
+            outbox.send(&FromWarden::Running(self.desk.open_files.running()));
+        }
         outbox.send(&FromWarden::Cleared(number));
     }
 }

@@ -97,6 +97,9 @@ impl Mounted {
             self.revoker.setters.add_reader(ino);
             self.node.end_loan(ino);
         }
+        if has(handle, RUNS) {
+            self.revoker.open_files.add_runners(ino, 1);
+        }
         self.shares.add(uid, reads.then_some(ino), handle.0);
         (handle, writes && self.kept_sizes.add_writer(ino) && (!appends || has(handle, MAY_HIDE)))
     }
@@ -228,6 +231,9 @@ impl Mounted {
             self.kept_sizes.remove_writer(ino);
         }
         self.use_handle(ino, handle);
+        if has(handle, RUNS) {
+            self.revoker.open_files.add_runners(ino, -1);
+        }
         if reads {
             self.revoker.open_files.remove_reader(ino);
         }

@@ -1,7 +1,7 @@
 //! A file can't be open for writing while it runs as a program. Each kernel sees to that on its own node.
 //!
 //! Whoever begins the one first notes that here, and then asks the nodes that have the file open whether they are doing
-//! the other. So of two that begin together, at least one is refused. A node without a lease isn't heard.
+//! the other. So of two that begin together, at least one is refused. For a node without a lease, its warden's word counts.
 //!
 //! A writer needn't ask about a file that has never had an execute bit. A change that comes by no handle, as the library's
 //! do, counts as a writer while it lasts, and the next needn't ask again unless somebody has wanted to run the file since.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_env::{Lane, Signal};
-use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode};
+use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode, Use};
 use shoal_format::{Incarnation, Ino, Key};
 use tokio::sync::oneshot;
 
@@ -232,6 +232,12 @@ impl Posted {
                     return Reply::Kept(if self.lapsed.is_empty() { kept } else { Neighbours::ALL });
                 }
                 Ok(true) => return Reply::Done,
+                Ok(false)
+                    if matches!(self.notice, Notice::Wanted(Use::Writing | Use::Mapping))
+                        && members.runs_unheard(self.ticket.ino, &self.lapsed) =>
+                {
+                    return Reply::Done;
+                }
                 Ok(false) => return Reply::Unheeded,
                 Err(_) => members.with_roster(|roster| self.tell(roster)),
             }

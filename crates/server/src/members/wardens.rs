@@ -27,10 +27,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Stream};
-use shoal_format::Incarnation;
 use shoal_format::record::Record;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Purpose};
+use shoal_format::{Incarnation, Ino};
 use tracing::warn;
 
 use super::{LONGEST_DEAFNESS, Members, Roster, Seat};
@@ -46,6 +46,8 @@ pub struct Wardens {
     gone: Mutex<BTreeSet<Incarnation>>,
     /// They have said that they are leaving.
     leaving: Mutex<BTreeSet<Incarnation>>,
+    /// The programs that each last said were running.
+    running: Mutex<BTreeMap<Incarnation, Vec<Ino>>>,
     /// The nodes' own connections, for as long as those are open.
     nodes: Mutex<BTreeMap<Holder, Delivery>>,
 }
@@ -124,6 +126,15 @@ impl Members {
         Connected(&self.wardens, holder)
     }
 
+    /// Whether a file runs as a program on one of these `silent` nodes, or on one that is fenced and may come back.
+    pub(super) fn runs_unheard(&self, ino: Ino, silent: &[Incarnation]) -> bool {
+        let runners = Vec::from_iter(
+            self.wardens.running.lock().iter().filter(|(_, inos)| inos.contains(&ino)).map(|(who, _)| *who),
+        );
+        let is_unheard = |who| silent.contains(&who) || self.published.read().state.away.contains_key(&who);
+        runners.into_iter().any(|who| is_unheard(who) && !self.wardens.has_gone(who))
+    }
+
     /// Whether the node has a connection, on which its kernel has acknowledged all that we have sent.
     fn is_acknowledged(&self, who: Incarnation) -> bool {
         let holder = self.with_roster(|roster| roster.seats.get(&who)?.holder);
@@ -151,6 +162,7 @@ impl Members {
                         outbox.send(&ToWarden::Welcome);
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
+                    FromWarden::Running(inos) => _ = self.wardens.running.lock().insert(who, inos),
                     FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
                     FromWarden::NodeDied => {
                         self.with_roster(|roster| {
@@ -285,6 +297,8 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
         env.sleep(settings.heartbeat.min(settings.lease / 8)).await;
         while let Some(Some(())) = searches.next().now_or_never() {}
         let mut ports = members.published.read().state.wardens.clone();
+        let away = BTreeSet::from_iter(members.published.read().state.away.keys().copied());
+        wardens.running.lock().retain(|who, _| ports.contains_key(who) || away.contains(who));
         for list in [&wardens.gone, &wardens.leaving] {
             list.lock().retain(|who| ports.contains_key(who));
         }
