@@ -31,6 +31,19 @@ impl Members {
         countdowns.extend(away.map(|who| (*who, (left, self.env.now()))));
     }
 
+    /// For a node that is about to be closed, after so much `silence`.
+    pub(super) fn time_to_return(&self, who: Incarnation, silence: Duration) -> Duration {
+        let longest = self.settings.absence_timeout;
+        if self.wardens.is_connected(who) { longest } else { longest.saturating_sub(silence) }
+    }
+
+    /// A closed node's warden keeps calling for as long as its mount lasts. Each call starts its time again.
+    pub(super) fn note_sign_of_life(&self, who: Incarnation) {
+        if let Some(countdown) = self.countdowns.0.lock().get_mut(&who).filter(|(time, _)| !time.is_zero()) {
+            *countdown = (self.settings.absence_timeout, self.env.now());
+        }
+    }
+
     /// The records that would bring the journal up to date.
     fn count_down(&self, now: Instant) -> Vec<Record> {
         let (mut countdowns, published) = (self.countdowns.0.lock(), self.published.read());

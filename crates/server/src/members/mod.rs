@@ -349,7 +349,7 @@ fn judge(
             continue;
         };
         seat.closing = true;
-        let (who, left) = (*who, settings.absence_timeout.saturating_sub(silence(seat)));
+        let (who, left) = (*who, members.time_to_return(*who, silence(seat)));
         let may_have_files = (seat.holder.is_some() || seat.undeclared) && seat.died.is_none();
         let record = if may_have_files && !left.is_zero() && !members.has_evicted(who) {
             Record::Away { who, left }

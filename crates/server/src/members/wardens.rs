@@ -71,6 +71,10 @@ impl Wardens {
         self.gone.lock().contains(&who)
     }
 
+    pub fn is_connected(&self, who: Incarnation) -> bool {
+        self.lines.lock().get(&who).is_some_and(|line| !line.is_unreachable.load(Ordering::Relaxed))
+    }
+
     /// For a node whose lease is over.
     pub fn lingers(&self, who: Incarnation, seat: &Seat) -> bool {
         let lingers = |line: &Arc<Line>| {
@@ -149,6 +153,7 @@ impl Members {
         outbox: Outbox,
         delivery: Delivery,
     ) -> io::Result<()> {
+        self.note_sign_of_life(who);
         let listed = Listed::new(&self.wardens, who);
         let line = &listed.2;
         let listening = async {

@@ -6,6 +6,7 @@ import os
 import re
 import select
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -336,8 +337,10 @@ def a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does():
         inodes = status()["inodes"]
         pause(pid)
         os.unlink(f"{there}/theirs")
+        # The files are kept for as long as the warden is heard.
+        os.kill(warden := int(subprocess.check_output(["pgrep", "-P", str(pid)])), signal.SIGSTOP)
         eventually(lambda: status()["inodes"] == inodes - 3)
-        os.kill(pid, signal.SIGCONT)
+        os.kill(warden, signal.SIGCONT), os.kill(pid, signal.SIGCONT)
 
     Child(free).result()
     calls = os.fsync, os.fdatasync, lambda file: os.pread(file, 1, 0), lambda file: os.write(file, b"y")
