@@ -68,6 +68,14 @@ impl Mounted {
         Box::pin(self.pins.undo_read_ahead((ino, twin), bytes.clone(), thread)).await;
         let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
         let read = || async {
+            if self.pins.is_crowded(ino) {
+                node.before_reading_pages(
+                    (ino, Side::Twin),
+                    bytes.clone(),
+                    Box::pin(self.pins.thin_out(ino)),
+                )
+                .await;
+            }
             if may_merge {
                 let merging = Box::pin(self.try_settle(lent, bytes.clone()));
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;

@@ -61,6 +61,8 @@ use crate::warden::Warden;
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
 const MOST_SUSPECT_BYTES: u64 = 8 << 20;
+/// For so long a fault waits for a test, if its file has more than that.
+const FAULT_PATIENCE: Duration = Duration::from_millis(250);
 /// For the whole mount. Beyond it, watches end.
 const MOST_WATCHED_BYTES: u64 = 256 << 20;
 /// Between looks at a file's watches. That grows with their age.
@@ -211,6 +213,27 @@ impl Pins {
         }
         let is_ahead = pages.end - pages.start > 1 && self.is_newly_watched(ino, &pages);
         !is_ahead && !self.testing.is_own(thread)
+    }
+
+    /// Comes before a fault is answered. A suspect can't be reclaimed, and counts against its program's limit on memory. So
+    /// that must not get new pages faster than the old ones are tested.
+    pub async fn thin_out(self: &Arc<Self>, ino: Ino) {
+        let env = self.node.env();
+        let testing = async {
+            while self.is_crowded(ino)
+                && let Ok(_tester) = self.spare_testers.acquire().await
+            {
+                let pins = self.clone();
+                env.blocking(move || pins.test_unless_busy(ino)).await;
+                env.sleep(SHORTEST_NAP).await;
+            }
+        };
+        let _ = env.timeout(FAULT_PATIENCE, testing).await;
+    }
+
+    pub fn is_crowded(&self, ino: Ino) -> bool {
+        self.with(ino, |it| it.drops == 0 && it.has_untested((MOST_SUSPECT_BYTES / page_size()) as usize))
+            == Some(true)
     }
 
     fn is_newly_watched(&self, ino: Ino, pages: &Range<u64>) -> bool {

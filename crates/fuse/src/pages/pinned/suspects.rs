@@ -94,6 +94,11 @@ impl Suspects {
         self.pages.len()
     }
 
+    /// Whether there are so many that no test has refused yet.
+    pub fn has_untested(&self, count: usize) -> bool {
+        self.count() > count && self.pages.values().filter(|it| !it.is_doubted).count() > count
+    }
+
     pub fn has_pages(&self) -> bool {
         !(self.pages.is_empty() && self.reread.is_empty() && self.watches.is_empty())
     }
