@@ -8,8 +8,11 @@
 
 **Fix.** The file gets the whole write in one transaction, and the twin's pages are then given their parts. A write-back that comes before its page's part has those bytes replaced (`node/locks/promises/uncopied.rs`).
 
-**Test.** The trial `crash-tears-a-write-to-mapped-pages`.
+Until then a fault of that page gets the old bytes.
 
-**Cost.** Mapped bytes are written to the node's cache twice. If a page was reclaimed, and is faulted in just as its part is copied, a store to the very bytes of the unfinished `write` loses to it.
+**Test.** The trials `crash-tears-a-write-to-mapped-pages`, `failed-write-tears-a-mapped-file` and `write-undoes-a-later-store`.
+
+**Cost.** Such a write first reads the bytes that it replaces, and fails if they are damaged. Mapped bytes are written to the node's cache twice.
 
 **Wrong guesses.** Holding commits back meanwhile would deadlock. A write to the twin needs its inode's lock, which an `msync` holds while it waits for a commit.
+The first fix gave faults the new bytes, and took the race for harmless. An independent test lost a synced store by it: a program saw the write in a page that had been reclaimed, and stored before the copy came.

@@ -81,6 +81,7 @@ impl Mounted {
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
             let parts = node.read_parts(ino, bytes.start, len, reader).await?;
+            let parts = node.hide_uncopied(ino, bytes.start, parts);
             Box::pin(self.merge_into_fault(lent, bytes.clone(), parts)).await
         };
         let mut parts =

@@ -191,6 +191,7 @@ impl Changing<'_> {
             }
         };
         let beyond = data.get((size - offset) as usize..).unwrap_or_default();
+        self.held.expect_write(offset, data.slice(..data.len() - beyond.len())).await?;
         let write = || node.write_once(ino, Place::BeneathTwin(offset), data.clone(), writer);
         let written =
             if beyond.is_empty() { write().await? } else { self.grow((size, beyond), write).await? };

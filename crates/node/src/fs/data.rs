@@ -11,7 +11,7 @@ use shoal_format::wire::Call;
 
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, Writer, streak};
-use crate::locks::{BusyPages, PageUse, Side, Uncopied};
+use crate::locks::{BusyPages, PageUse, Side};
 use crate::orphans::Trimmer;
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
@@ -192,8 +192,11 @@ impl Node {
             let bytes = offset..offset.saturating_add(data.len() as u64);
             self.before_overwriting(txn, ino, bytes.clone())?;
             if matches!(place, Place::BeneathTwin(_)) {
-                let within = data.slice(..file.size.min(bytes.end).saturating_sub(offset) as usize);
-                txn.state.promises.pages.uncopied.insert(ino, Uncopied::new(offset, within));
+                let expected = txn.state.promises.pages.uncopied.get(&ino).map(|it| it.bytes());
+                // The lock has gone and come back, and the file has another size.
+                if expected != Some(offset..file.size.min(bytes.end)) {
+                    return Err(Error::Mapped.into());
+                }
                 txn.afterwards(State::begin_copying, ino);
             } else {
                 self.check_unmapped(txn, ino, bytes)?;
@@ -315,8 +318,8 @@ impl Node {
             file.touch_contents(txn)?;
             txn.filled = Some((ino, offset / SECTOR..end.div_ceil(SECTOR)));
             let mut data = data.slice(..(end - offset) as usize);
-            if let Some(write) = txn.state.promises.pages.uncopied.get(&ino) {
-                data = write.lay_over(offset, &data);
+            if let Some(write) = txn.state.promises.pages.uncopied.get_mut(&ino) {
+                data = write.take_write_back(offset, &data);
             }
             if txn.state.must_use_first_sector(ino) {
                 file.write_outside_inode(txn, offset, &data)
@@ -326,8 +329,8 @@ impl Node {
         });
         writing.await.inspect_err(|why| {
             self.note_lost_store(ino, why);
-            // It was made immutable while this node had no lease. Its pages must not go on showing the store.
-            if *why == Error::NotPermitted {
+            // It is damaged, or was made immutable while this node had no lease. Its pages must not go on showing the store.
+            if matches!(why, Error::NotPermitted | Error::Disk(_)) {
                 self.core.with(|state| state.revoke_twin(ino));
             }
         })

@@ -12,7 +12,7 @@ use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
 use shoal_format::lock::Intent;
 
 use super::File;
-use crate::locks::{BusyPages, PageUse, Side, Spared};
+use crate::locks::{BusyPages, PageUse, Side, Spared, Uncopied};
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -60,6 +60,14 @@ impl Node {
         self.core.with(|state| state.promises.note_copied(ino, &bytes));
     }
 
+    /// For the `parts` that a fault has read at `offset`. Takes out a write that the twin is still to be given.
+    pub fn hide_uncopied(&self, ino: Ino, offset: u64, parts: Vec<Bytes>) -> Vec<Bytes> {
+        self.core.with(|state| match state.promises.pages.uncopied.get(&ino) {
+            Some(write) => vec![write.hide_from_fault(offset, &parts)],
+            None => parts,
+        })
+    }
+
     /// Whatever would refuse the change, or make it wait for long, does so here.
     pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
         let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
@@ -98,6 +106,17 @@ impl InPlace {
     /// The first stretch of `bytes` whose pages the twin may have.
     pub fn first_given(&self, bytes: Range<u64>) -> Option<Range<u64>> {
         self.node.core.with(|state| state.promises.first_given(self.ino, &bytes))
+    }
+
+    /// Comes before a write to [`super::Place::BeneathTwin`], with those of its bytes that lie within the file.
+    pub async fn expect_write(&self, offset: u64, data: Bytes) -> Result<()> {
+        let (core, len) = (&self.node.core, data.len());
+        core.with(|state| state.promises.pages.uncopied.insert(self.ino, Uncopied::new(offset, data)));
+        let old = self.node.read_parts(self.ino, offset, len, super::Reader::Merge).await?.concat();
+        core.with(|state| {
+            _ = state.promises.pages.uncopied.entry(self.ino).and_modify(|write| write.note_old(&old))
+        });
+        Ok(())
     }
 
     /// The next part of a write to [`super::Place::BeneathTwin`] that must be put into the twin.

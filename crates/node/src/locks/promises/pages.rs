@@ -270,6 +270,9 @@ impl State {
         self.promises.made.entry(key_of(ino, side)).or_insert(Promise { outdated, ..Promise::new() });
         self.promises.load.add((ino, side), bytes, is_first);
         if side == Side::Twin {
+            if is_first {
+                self.promises.note_copied(ino, &(0..u64::MAX));
+            }
             self.promises.note_given(ino, bytes);
             self.promises.pages.writable.entry(ino).and_modify(|(_, has_had_pages)| *has_had_pages = true);
         }
@@ -356,6 +359,12 @@ impl Node {
 
     pub fn note_lost_store(&self, ino: Ino, why: &Error) {
         self.core.with(|state| state.promises.pages.lost.insert(ino, why.clone()));
+    }
+
+    /// Fails if one of the file's write-backs has, and no sync of this very file has said so.
+    pub fn check_stores(&self, ino: Ino) -> Result<()> {
+        let lost = self.core.with(|state| state.promises.pages.lost.get(&ino).cloned());
+        lost.map_or(Ok(()), |why| Err(Error::StoreLost(why.into())))
     }
 
     /// A sync of this file has failed, because one of its write-backs did.

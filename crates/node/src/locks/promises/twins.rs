@@ -60,7 +60,6 @@ impl Promises {
     }
 
     pub(super) fn note_given(&mut self, ino: Ino, bytes: &Range<u64>) {
-        self.note_copied(ino, bytes);
         if let Some(promise) = self.made.get_mut(&key_of(ino, Side::Twin)).filter(|_| !bytes.is_empty()) {
             promise.given.insert(bytes.clone());
         }
