@@ -6,8 +6,8 @@
 
 **Cause.** Unlocks were doubted like locks, and a range of the whole file never was.
 
-**Fix.** An unlock frees the range that the kernel gave. A lock on the whole file is in doubt if the kernel may take the file for empty, and it isn't (`fuse/mounted/lock_ranges.rs`).
+**Fix.** An unlock frees the range that the kernel gave. A lock on the whole file is in doubt if the kernel takes the file for empty, and it isn't (`fuse/mounted/lock_ranges.rs`).
 
 **Test.** The trial `unseen-unlock-is-refused`.
 
-**Cost.** In that case a plain lock on the whole file gets `ENOLCK` too, since it looks the same.
+**Cost.** In that case a plain lock on the whole file gets `ENOLCK` once, since it looks the same. At first that refusal lasted, as an independent test found (`unseen-lock-of-a-whole-log-is-refused`).
