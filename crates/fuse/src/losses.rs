@@ -1,7 +1,8 @@
 //! Who has yet to hear that a store to a mapping couldn't be written back.
 //!
 //! A sync through any descriptor vouches for the whole mount, and we can't tell whose store it was. So each descriptor
-//! that was open fails its next sync, and so does the next `syncfs`. One that is opened later fails only if no other has.
+//! that was open fails its next sync, and so does the next `syncfs`. One that is opened later fails only if no other has, or if it is
+//! the first to sync that very file.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -135,6 +135,7 @@ impl Mounted {
         self.report_losses(by)
             .and(self.held.check(ino))
             .and(self.held.losses.check_sight(ino))
+            .and(self.node.check_stores(ino))
             .inspect_err(|_| self.node.note_loss_reported(ino))
     }
 
