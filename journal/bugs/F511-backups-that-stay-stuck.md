@@ -4,7 +4,7 @@
 
 **Cause.** The times of quick runs were forgotten. A failed move could only be repeated. Tags were set one by one over the old ones.
 
-**Fix.** The marker keeps the times of the last 16 quick runs; a file that an earlier one copied, and that has since changed on the volume, is still named as foreign. A failed move is compared in full by the next run. Attributes that differ are removed first.
+**Fix.** The marker keeps the times of the last 16 quick runs. A failed move is compared in full by the next run. Attributes that differ are removed first.
 
 **Tests.** `backup-disowns-its-own-files`, `backup-sticks-after-a-failed-move`, `backup-cannot-swap-long-tags`.
 

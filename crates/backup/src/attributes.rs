@@ -71,6 +71,16 @@ impl Entry {
         Ok(differences.into_iter().find_map(|(differs, what)| differs.then_some(what)))
     }
 
+    /// As a file is that the backup has yet to finish.
+    pub fn is_closed(&self) -> bool {
+        (self.status.mode() & 0o7777, self.status.uid()) == (0, 0)
+    }
+
+    pub fn remove_user_xattrs(&self) -> io::Result<()> {
+        let mut names = self.xattrs()?.into_keys().filter(|name| name.starts_with(b"user."));
+        Ok(names.try_for_each(|name| rustix::fs::removexattr(self.path(), name))?)
+    }
+
     /// To all but root.
     pub fn close(&self) -> io::Result<()> {
         if self.status.is_symlink() {

@@ -10,6 +10,10 @@ const MOST_NAMES: usize = 100;
 #[derive(Default)]
 pub struct Complaints(BTreeMap<(ErrorKind, String), (Vec<String>, usize)>);
 
+pub fn is_lack_of_room(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 impl Complaints {
     pub fn add(&mut self, path: &[u8], error: &io::Error) {
         let (names, count) = self.0.entry((error.kind(), error.to_string())).or_default();
@@ -21,7 +25,12 @@ impl Complaints {
     }
 
     pub fn lack_room(&self) -> bool {
-        self.0.keys().any(|(kind, _)| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        self.0.keys().any(|(kind, _)| is_lack_of_room(*kind))
+    }
+
+    pub fn may_be_of_damage(&self) -> bool {
+        let damage = io::Error::from(rustix::io::Errno::IO);
+        self.0.contains_key(&(damage.kind(), damage.to_string()))
     }
 
     pub fn into_result(self) -> io::Result<()> {

@@ -128,7 +128,14 @@ impl<'a> Copier<'a> {
         self.count_name()?;
         let finish = || match self.original.find(path)? {
             Some(original) if original.status.is_dir() && !self.is_excepted(path) => {
-                self.finish(&self.copy.at(path)?, &original)
+                let copy = self.copy.at(path)?;
+                // The original's mode may be older than the files that are kept here.
+                if copy.is_closed()
+                    && self.found.lock().beneath(path).any(|(_, it)| matches!(it, Reason::Lost(_)))
+                {
+                    return Err(io::Error::other("it stays closed while files are kept in it"));
+                }
+                self.finish(&copy, &original)
             }
             _ => Ok(()),
         };

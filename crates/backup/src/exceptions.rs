@@ -80,14 +80,16 @@ impl Exceptions {
         self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
     }
 
-    /// If the list has been removed, anything may be foreign.
+    /// If the list has been removed, anything may have been on it.
     pub fn load(staging: &Staging, name: Option<&str>) -> io::Result<Self> {
         let Some(name) = name else { return Ok(Self::default()) };
         match unless(ErrorKind::NotFound, std::fs::read(staging.place(name)?.path()))? {
             Some(bytes) => {
                 shoal_format::codec::decode(&bytes, "list of exceptions").map_err(io::Error::other)
             }
-            None => Ok(Self { paths: [(b".".into(), Reason::Foreign)].into(), ..Self::default() }),
+            None => {
+                Ok(Self { paths: [(b".".into(), Reason::Lost((i64::MAX, 0)))].into(), ..Self::default() })
+            }
         }
     }
 

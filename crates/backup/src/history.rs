@@ -5,8 +5,8 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use shoal_format::CommitNo;
 use shoal_format::status::Status;
-use shoal_format::{CommitNo, Term};
 
 use crate::tree::Time;
 
@@ -14,7 +14,9 @@ use crate::tree::Time;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct History {
     pub time: Time,
-    term: Term,
+    /// For how long the leader had led.
+    #[serde(skip)]
+    led_s: f64,
     last_commit: CommitNo,
     claims: Option<u64>,
     repairs: u64,
@@ -26,7 +28,7 @@ impl History {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self {
             time: (time.as_secs() as i64, time.subsec_nanos().into()),
-            term: status.term,
+            led_s: status.led_s,
             last_commit: status.last_commit,
             claims: status.lineage.0.claims,
             repairs: status.lineage.0.repairs,
@@ -40,9 +42,10 @@ impl History {
     }
 
     /// For a volume that no longer has the snapshot of `earlier`. Where claims aren't counted, any new leader may follow one.
-    pub fn may_be_restored_since(&self, earlier: &Self) -> bool {
-        self.term < earlier.term
-            || self.last_commit < earlier.last_commit
-            || self.term != earlier.term && (self.claims.is_none() || self.claims != earlier.claims)
+    pub fn may_be_restored_since(&self, earlier: Option<&Self>) -> bool {
+        let Some(earlier) = earlier else { return self.claims != Some(0) };
+        let seconds = (self.time.0 - earlier.time.0) as f64 + (self.time.1 - earlier.time.1) as f64 / 1e9;
+        self.last_commit < earlier.last_commit
+            || self.led_s < seconds && (self.claims.is_none() || self.claims != earlier.claims)
     }
 }

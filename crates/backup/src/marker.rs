@@ -89,7 +89,13 @@ impl Marker {
     /// Durably. Gives the present time.
     pub fn save(&self, copy: &Tree) -> io::Result<Time> {
         let top = File::open(copy.top()?.path())?;
-        rustix::fs::fsetxattr(&top, XATTR, &serde_json::to_vec(self)?, XattrFlags::empty())?;
+        let text = serde_json::to_vec(self)?;
+        let set = || rustix::fs::fsetxattr(&top, XATTR, &text, XattrFlags::empty());
+        match set() {
+            // The top's own tags share its room. They are set again as the run ends.
+            Err(Errno::NOSPC) => copy.top()?.remove_user_xattrs().and_then(|()| Ok(set()?))?,
+            outcome => outcome?,
+        }
         // Setting the value that an attribute has needn't count as a change.
         top.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
         top.sync_all()?;
@@ -138,6 +144,12 @@ impl Marker {
         self.unverified.splice(..0, std::mem::take(&mut self.synced));
         self.unverified.retain(|(_, ended)| *ended > self.verified);
         self.unverified.truncate(MAX_ATTEMPTS);
+    }
+
+    /// Whether one more run without a survey would make us forget what an earlier one changed.
+    pub fn is_survey_due(&self) -> bool {
+        self.unverified.iter().chain(&self.synced).filter(|(_, ended)| *ended > self.verified).count()
+            >= MAX_ATTEMPTS
     }
 
     /// Whether a change at this time is known to have been the backup's own.

@@ -11,9 +11,16 @@ use crate::tree::{depth, join, split, unless};
 impl Copier<'_> {
     /// Removes each of `deleted`, and all beneath [`Copier::surplus`]. False if there was nothing.
     pub fn remove_spent(&self, mut deleted: Vec<Vec<u8>>) -> io::Result<bool> {
-        let surplus = std::mem::take(&mut *self.surplus.lock());
+        let mut surplus = std::mem::take(&mut *self.surplus.lock());
+        if self.complaints.lock().may_be_of_damage() {
+            let why = "it is kept while other files can't be read, since it may have their former names";
+            surplus.drain(..).for_each(|path| self.fail(&path, Reason::Unfinished, io::Error::other(why)));
+        }
+        let may_have_lost = self.known.paths.values().any(|reason| matches!(reason, Reason::Lost(_)));
+        let has_made_room =
+            self.complaints.lock().lack_room() && !may_have_lost && self.staging.remove_former()?;
         if deleted.is_empty() && surplus.is_empty() {
-            return Ok(false);
+            return Ok(has_made_room);
         }
         self.copy.sync()?;
         let remove = |path: &[u8]| self.attempt(path, || self.remove(path));

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::complaints::Complaints;
+use crate::complaints::{Complaints, is_lack_of_room};
 use crate::copy::Copier;
 use crate::exceptions::{Exceptions, Reason};
 use crate::marker::{Marker, Run};
@@ -27,16 +27,23 @@ impl Backup<'_> {
         let Marker { equals, run, .. } = &self.marker;
         let needed = || equals.iter().chain(run.iter().map(|run| &run.snapshot));
         let are_kept = needed().all(|name| snapshots.contains(name));
-        let can_go_on = !repair && are_kept && needed().all(|name| self.source.tree(name).is_ok());
+        let mut can_go_on = !repair && are_kept && needed().all(|name| self.source.tree(name).is_ok());
         let is_first = needed().next().is_none() && !self.marker.may_remove;
         if can_go_on && run.is_some() {
             // What it can't do is tried again below, and reported then.
-            self.finish(false)?;
+            match self.finish(false) {
+                // It would meet the same obstacle each time.
+                Err(error) if is_lack_of_room(error.kind()) || self.is_stuck_at_a_move(&error) => {
+                    can_go_on = false
+                }
+                outcome => drop(outcome?),
+            }
         }
 
         let began = self.marker.next_tick(self.copy)?;
-        let is_surveyed = !quick || !can_go_on || is_first;
+        let is_surveyed = !quick || !can_go_on || is_first || self.marker.is_survey_due();
         let mut exceptions = if repair { Exceptions::default() } else { self.exceptions()? };
+        let had_kept = exceptions.paths.values().any(Reason::keeps);
         if is_surveyed && !repair {
             exceptions = self.survey(exceptions, can_go_on)?;
         }
@@ -47,10 +54,12 @@ impl Backup<'_> {
         let snapshot = self.source.create_snapshot(&self.marker)?;
         let (now, earlier) = (self.source.history()?, self.marker.history.as_ref());
         let latest = self.marker.run.as_ref().and_then(|run| run.history.as_ref()).or(earlier);
-        let may_be_restored = !are_kept && latest.is_some_and(|latest| now.may_be_restored_since(latest));
+        let may_be_restored = !are_kept && now.may_be_restored_since(latest);
         let may_have_lost =
             !repair && !is_first && (may_be_restored || now.is_repaired_since(earlier.or(latest)));
-        if may_have_lost {
+        // A run that is given up may have moved the files that are kept.
+        let has_moved = self.marker.run.as_ref().is_some_and(|run| run.has_detached);
+        if may_have_lost || has_moved && had_kept {
             exceptions.suspect_losses(self.last_time());
         }
         if may_have_lost || !can_go_on {
@@ -68,6 +77,12 @@ impl Backup<'_> {
         self.marker.exceptions = exceptions.save(self.staging)?;
         self.marker.save(self.copy)?;
         self.finish(is_surveyed)?.into_result().map(|()| snapshot)
+    }
+
+    fn is_stuck_at_a_move(&self, error: &io::Error) -> bool {
+        use ErrorKind::{CrossesDevices, InvalidInput, PermissionDenied, ResourceBusy};
+        self.marker.run.as_ref().is_some_and(|run| !run.has_detached)
+            && matches!(error.kind(), CrossesDevices | InvalidInput | PermissionDenied | ResourceBusy)
     }
 
     fn exceptions(&self) -> io::Result<Exceptions> {

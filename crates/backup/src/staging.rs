@@ -6,6 +6,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 
+use crate::complaints::is_lack_of_room;
 use crate::tree::{Place, Tree, join, unless};
 
 const LOCK: &str = "lock";
@@ -64,6 +65,10 @@ impl<'a> Staging<'a> {
         let stem = unique(NEW);
         for name in ["a\u{e9}", "A\u{e9}", "ae\u{301}"] {
             let made = File::create_new(self.place(&format!("{stem}{name}"))?.path());
+            if made.as_ref().is_err_and(|error| is_lack_of_room(error.kind())) {
+                // The run may make room.
+                break;
+            }
             let why = "its file system takes different names, such as `A` and `a`, for the same";
             unless(ErrorKind::AlreadyExists, made)?.ok_or(io::Error::new(ErrorKind::Unsupported, why))?;
         }
@@ -88,9 +93,17 @@ impl<'a> Staging<'a> {
         self.place(&unique(NEW))
     }
 
-    /// Keeps it until a run has ended with no exceptions.
+    /// Keeps it until a run has ended with no exceptions, or lacks room.
     pub fn set_aside(&self, place: &Place) -> io::Result<()> {
         place.move_to(&self.place(&unique(FORMER))?)
+    }
+
+    /// False if nothing was set aside.
+    pub fn remove_former(&self) -> io::Result<bool> {
+        let mut names = self.copy.at(&self.path)?.names()?;
+        names.retain(|name| name.starts_with(FORMER.as_bytes()));
+        names.iter().try_for_each(|name| self.copy.remove_all(&join(&self.path, name)))?;
+        Ok(!names.is_empty())
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -120,6 +133,6 @@ impl<'a> Staging<'a> {
         let Self { copy, path, _lock } = self;
         // Some file systems keep a name for a removed file while it is open.
         drop(_lock);
-        copy.bottom_up(&path, |path| copy.place(path)?.remove())
+        copy.remove_all(&path)
     }
 }

@@ -1,7 +1,6 @@
 //! Looks through a destination for what others have changed there. No program can set a `ctime`, so few files need comparing.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 
 use rayon::prelude::*;
 
@@ -49,8 +48,7 @@ impl Copier<'_> {
     }
 
     fn judge_by_time(&self, path: &[u8], copy: &Entry) {
-        let is_unfinished = (copy.status.mode() & 0o7777, copy.status.uid()) == (0, 0);
-        if !copy.status.is_dir() && !is_unfinished && !self.marker.accounts_for(copy.ctime()) {
+        if !copy.status.is_dir() && !copy.is_closed() && !self.marker.accounts_for(copy.ctime()) {
             self.note(path, Reason::Foreign);
         }
     }

@@ -139,6 +139,10 @@ impl Tree {
         Ok(rustix::fs::fstatfs(&self.0)?.f_type == FUSE_SUPER_MAGIC)
     }
 
+    pub fn remove_all(&self, path: &[u8]) -> io::Result<()> {
+        self.bottom_up(path, |path| self.place(path)?.remove())
+    }
+
     /// Shows `visit` all that is beneath `path`, and then `path`. Each directory comes after its entries.
     pub fn bottom_up(&self, path: &[u8], visit: impl Fn(&[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut left = vec![(path.to_vec(), false)];

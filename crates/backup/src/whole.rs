@@ -31,6 +31,8 @@ impl Copier<'_> {
     fn copy_directory(&self, path: &[u8]) -> io::Result<Vec<Option<Vec<u8>>>> {
         let (dir, copy) = (self.original.at(path)?, self.copy.at(path)?);
         let (names, present) = (self.names_in(path, &dir)?, self.names_in(path, &copy)?);
+        // It stays closed until all beneath it is done.
+        let is_closed = copy.is_closed();
         let copy = |name: &Vec<u8>| {
             let path = join(path, name);
             let is_dir = self.attempt(&path, || {
@@ -40,7 +42,7 @@ impl Copier<'_> {
             Ok(is_dir.then_some(path))
         };
         let below = names.par_iter().map(copy).collect::<io::Result<_>>()?;
-        if present.is_subset(&names) {
+        if present.is_subset(&names) && !is_closed {
             self.finish_directory(path)?;
         } else {
             self.surplus.lock().extend(present.difference(&names).map(|name| join(path, name)));
@@ -49,19 +51,26 @@ impl Copier<'_> {
         Ok(below)
     }
 
+    /// For a copy that has been kept. A lost file is back once its original has the same contents, or later ones.
+    fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
+        match reason {
+            Reason::Lost(_)
+                if copy.status.file_type() == original.status.file_type()
+                    && original.mtime() > copy.mtime() =>
+            {
+                Ok(true)
+            }
+            Reason::Lost(time) if original.ctime() >= time => self.has_contents_of(copy, original),
+            _ => self.is_equal(copy, original),
+        }
+    }
+
     /// True for a directory that is to be filled.
     fn copy_one(&self, path: &[u8], original: &Entry, copy: Option<Entry>) -> io::Result<bool> {
         if let Some(copy) = copy.filter(|copy| !(copy.status.is_dir() && original.status.is_dir())) {
             let beneath = self.known.beneath(path).map(|(_, reason)| *reason);
-            let still_holds = |reason: &Reason| match reason {
-                // A file that has been written since is back.
-                Reason::Lost(time) => {
-                    original.ctime() < *time || copy.status.file_type() != original.status.file_type()
-                }
-                other => other.keeps(),
-            };
-            if let Some(reason) = self.known.covering(path).into_iter().chain(beneath).find(still_holds)
-                && !self.is_equal(&copy, original)?
+            if let Some(reason) = self.known.covering(path).into_iter().chain(beneath).find(Reason::keeps)
+                && !self.is_superseded(reason, &copy, original)?
             {
                 self.fail(path, reason, reason.error());
                 return Ok(false);

@@ -272,8 +272,8 @@ fn list(input: &Input, files: Vec<PathBuf>, json: bool) -> Result<()> {
         }
         Ok(())
     });
-    out.flush()?;
-    outcome
+    let flushed = out.flush();
+    outcome.and(flushed.map_err(Into::into))
 }
 
 type Tags = BTreeMap<Vec<u8>, Vec<u8>>;
