@@ -6,6 +6,6 @@
 
 **Fix.** `print` drops the text, and the command carries on to its true exit. Only listings, which write to standard output themselves, end there. `check` exits with 2 if it can't write its report.
 
-**Tests.** `closed-pipe-hides-a-failure`.
+**Tests.** `closed-pipe-hides-a-failure`. An independent test of the fix found that `tag ls` still hid a missing file: `closed-pipe-hides-a-missing-file`.
 
 **Cost.** None.

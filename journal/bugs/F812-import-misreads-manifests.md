@@ -9,3 +9,5 @@
 **Tests.** The four trials `import-takes-thousands-for-a-fraction`, `import-keeps-dates-that-no-range-finds`, `import-swallows-rows-after-a-quote` and `import-after-export-changes-tags`, and the manifest's unit tests. One of those had `1.250` alone among semicolons, and now has `0.125` beside it.
 
 **Cost.** Some manifests that were accepted need `--decimal` or `--verbatim`.
+
+**Wrong guesses.** At first an untidy value got one apostrophe in front. An independent test of the fix showed that a typed `'s-Gravenhage ` then lost its own (`import-drops-an-apostrophe`). Such values now go between two.

@@ -91,7 +91,8 @@ def gather(options: argparse.Namespace) -> list[Job]:
     if options.save_times:
         names = []
     elif not options.soak and (not names or names == ["trial/"]):
-        jobs = [job for job in jobs if not catalog.is_for_soak(job)]
+        table = times.read()
+        jobs = [job for job in jobs if not catalog.is_for_soak(job, times.line_of(job, table))]
 
     def chosen() -> list[Job]:
         return list({job.name: job for name in names or [""] for job in matching(name, jobs)}.values())

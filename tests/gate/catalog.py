@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from .job import ROOT, TARGET, Job, Refusal, rows
+from .times import Line
 
 TRIALS = ROOT / "tests/trials"
 E2E = ROOT / "crates/cli/tests/e2e"
@@ -61,9 +62,9 @@ def trials(shoal: Path) -> list[Job]:
     return list(jobs.values())
 
 
-def is_for_soak(trial: Job) -> bool:
-    """It passes on either outcome, or needs the history."""
-    return trial.is_race or any(need.startswith("release ") for need in trial.needs)
+def is_for_soak(trial: Job, line: Line) -> bool:
+    """It passes on either outcome, takes minutes, or needs the history."""
+    return trial.is_race or "soak" in line.marks or any(need.startswith("release ") for need in trial.needs)
 
 
 def rust_tests(messages: Path, seed: int) -> list[Job]:

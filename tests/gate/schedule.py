@@ -39,7 +39,7 @@ class Running:
         command += ["taskset", "--cpu-list", ",".join(map(str, cores))]
         if job.is_isolated:
             sudo = ["sudo", "--non-interactive", "--preserve-env"] if os.geteuid() else []
-            disk = [] if line.is_on_disk else [str(ROOT / "tests/own-disk")]
+            disk = [] if "disk" in line.marks else [str(ROOT / "tests/own-disk")]
             command = [*sudo, *command, str(ROOT / "tests/isolated"), str(self.limit), *disk]
         else:
             command += ["timeout", str(self.limit)]

@@ -9,6 +9,7 @@ from .job import RESULTS, ROOT, Job, Refusal, rows
 TABLE = ROOT / "tests/times"
 # Every run appends to it: a name, a verdict, the seconds on the clock and on the processors, and the cores.
 RECORD = RESULTS / "times"
+MARKS = {"disk", "soak"}
 
 
 @dataclass(frozen=True)
@@ -18,7 +19,8 @@ class Line:
     cores: int = 3
     seconds: float = 60
     cpu_seconds: float = 0
-    is_on_disk: bool = False
+    # From `MARKS`.
+    marks: tuple[str, ...] = ()
 
 
 def read() -> dict[str, Line]:
@@ -26,8 +28,8 @@ def read() -> dict[str, Line]:
     for row in rows(TABLE):
         try:
             name, cores, seconds, cpu_seconds, *marks = row
-            table[name] = Line(int(cores), float(seconds), float(cpu_seconds), marks == ["disk"])
-            if int(cores) < 1 or marks not in ([], ["disk"]):
+            table[name] = Line(int(cores), float(seconds), float(cpu_seconds), tuple(marks))
+            if int(cores) < 1 or not MARKS.issuperset(marks):
                 raise ValueError
         except ValueError:
             raise Refusal(f"tests/times has a bad line: {' '.join(row)}") from None
@@ -55,5 +57,5 @@ def refresh(measured: Path, existing: set[str]) -> None:
     for name in sorted(table.keys() & existing):
         line = table[name]
         numbers = f"{line.cores} {math.ceil(line.seconds)} {math.ceil(line.cpu_seconds)}"
-        lines.append(f"{name} {numbers}{' disk' * line.is_on_disk}")
+        lines.append(" ".join([name, numbers, *line.marks]))
     TABLE.write_text("\n".join(lines) + "\n")

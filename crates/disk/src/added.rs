@@ -67,7 +67,11 @@ impl Named {
         access: Access,
     ) -> Result<Arc<dyn Disk>> {
         let (disk, ()) = futures::try_join!(device.open_when_reachable(access), self.2.refresh())?;
-        if read_label(&*disk).await? == Ok(signpost.label) && signpost.label.size <= disk.size() {
+        let label = read_label(&*disk).await?;
+        if let Err(why @ shoal_format::superblock::Unreadable::Damaged) = label {
+            return Err(Error::Unreadable { disk: device.name().into(), why });
+        }
+        if label == Ok(signpost.label) && signpost.label.size <= disk.size() {
             return if copy_id(&*disk) == self.1 { Ok(disk) } else { Err(may_be_anothers(signpost)) };
         }
         let why = "it isn't the disk that was added there; start that store on its own directory";

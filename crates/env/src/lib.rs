@@ -13,6 +13,7 @@ mod keys;
 mod lobby;
 mod marks;
 mod names;
+mod pool;
 mod real;
 mod revocations;
 mod signal;

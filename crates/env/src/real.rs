@@ -18,8 +18,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::names::Names;
+use crate::pool::Pool;
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Revocations, Side, Stream, socket};
 
+const DISK_THREADS: usize = 512;
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
 /// Each step of priority takes this off a thread's nice value, which triples its share of a crowded core.
 const NICE_STEP: i32 = 5;
@@ -66,6 +68,7 @@ pub struct RealHost {
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
+    blocking: Pool,
     /// Started when they are first needed.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
@@ -120,20 +123,19 @@ impl RealHost {
                 Some(_) => ("search", priorities[0].midpoint(priorities[1])),
             };
             let mut builder = Builder::new_multi_thread();
-            if transfer == 0 {
-                // A mount's blocking calls wait in the kernel for one another, so none may have to wait for a thread.
-                // A store's or a server's wait only for disks, and keep the usual bound.
-                builder.max_blocking_threads(1 << 22);
-            }
             Background::new(builder.enable_all(), name, 1, priority, place)
         };
         let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
+        // A mount's blocking calls wait in the kernel for one another, so none may have to wait for a thread.
+        // A store's or a server's wait only for disks.
+        let blocking = Pool::new(if transfer == 0 { usize::MAX } else { DISK_THREADS }, priorities[0])?;
         let env = Env::new(
             Arc::new(Self {
                 prompt,
                 first_transfer,
                 bulk,
+                blocking,
                 queries: Default::default(),
                 keys,
                 revocations: Arc::default(),
@@ -240,7 +242,7 @@ impl Host for RealHost {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.prompt[0].1.spawn_blocking(work);
+        self.blocking.spawn(work);
     }
 
     async fn look_up(&self, address: &str) -> io::Result<()> {

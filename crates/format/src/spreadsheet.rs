@@ -13,18 +13,23 @@ const BREAKS: &[u8] = b";\t\r\n";
 pub enum Field {
     /// A path, or a column's name.
     Name,
-    /// A tag's value. It is also escaped if an import would tidy it, and an import leaves an escaped one alone.
+    /// A tag's value. One that an import would tidy is put between two apostrophes, and is then left alone.
     Value,
 }
 
 pub fn escape(value: &[u8], field: Field) -> Cow<'_, [u8]> {
-    if parts(value, field).all(|(_, is_escaped)| !is_escaped) {
-        return value.into();
+    let escaped =
+        parts(value).flat_map(|(part, is_escaped)| is_escaped.then_some(&b'\'').into_iter().chain(part));
+    let cell: Cow<[u8]> = if parts(value).any(|(_, is_escaped)| is_escaped) {
+        escaped.copied().collect()
+    } else {
+        value.into()
+    };
+    if field == Field::Value && needs_wrapping(&cell) {
+        [b"'", &cell[..], b"'"].concat().into()
+    } else {
+        cell
     }
-    parts(value, field)
-        .flat_map(|(part, is_escaped)| is_escaped.then_some(&b'\'').into_iter().chain(part))
-        .copied()
-        .collect()
 }
 
 /// Also says whether the cell began with an escape.
@@ -32,15 +37,24 @@ pub fn unescape(cell: &[u8], field: Field) -> (Cow<'_, [u8]>, bool) {
     if !cell.contains(&b'\'') {
         return (cell.into(), false);
     }
-    let plain = parts(cell, field)
+    let inner = unwrapped(cell).filter(|inner| field == Field::Value && needs_wrapping(inner));
+    let cell = inner.unwrap_or(cell);
+    let plain = parts(cell)
         .flat_map(|(part, is_escaped)| part.strip_prefix(b"'").filter(|_| is_escaped).unwrap_or(part));
-    (plain.copied().collect(), matches!(parts(cell, field).next(), Some(([b'\'', ..], true))))
+    (plain.copied().collect(), inner.is_some() || matches!(parts(cell).next(), Some(([b'\'', ..], true))))
+}
+
+fn unwrapped(cell: &[u8]) -> Option<&[u8]> {
+    cell.strip_prefix(b"'")?.strip_suffix(b"'")
+}
+
+fn needs_wrapping(cell: &[u8]) -> bool {
+    std::iter::successors(Some(cell), |cell| unwrapped(cell)).last().is_some_and(is_untidy)
 }
 
 /// Each with whether it takes an apostrophe. Apostrophes in front of any part make no difference to that.
-fn parts(cell: &[u8], field: Field) -> impl Iterator<Item = (&[u8], bool)> {
-    let whole = bare(cell);
-    let is_marked = matches!(whole, [b'\t' | b'\r', ..]) || field == Field::Value && is_untidy(whole);
+fn parts(cell: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
+    let is_marked = matches!(bare(cell), [b'\t' | b'\r', ..]);
     let parts = cell.split_inclusive(|byte| BREAKS.contains(byte)).enumerate();
     parts.map(move |(nth, part)| (part, nth == 0 && is_marked || is_formula(bare(part))))
 }

@@ -37,14 +37,27 @@ static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 /// Our wardens' processes, all of whose calls into the mount are looks (`appenders`).
 static WARDENS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 
+/// Between attempts to start a thread.
+const THREAD_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
 /// Enough for a look.
 const SMALL_STACK: usize = 256 << 10;
 
-/// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
-/// So it may wake no task, which takes one of the runtime's.
+/// Waits while the process may start no thread, since a look that is left out leaves the kernel with a wrong answer.
+/// `call` must use no descriptor that it didn't open. So it may wake no task, which takes one of the runtime's.
 pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
-    let thread = std::thread::Builder::new();
-    std::thread::scope(|scope| thread.spawn_scoped(scope, || without_descriptors(call)).ok()?.join().ok()?)
+    let call = Mutex::new(Some(call));
+    let run = || {
+        let call = call.lock().take()?;
+        without_descriptors(call)
+    };
+    std::thread::scope(|scope| {
+        loop {
+            match std::thread::Builder::new().spawn_scoped(scope, run) {
+                Ok(thread) => return thread.join().ok()?,
+                Err(_) => std::thread::sleep(THREAD_PAUSE),
+            }
+        }
+    })
 }
 
 /// The same, and nobody waits for it.

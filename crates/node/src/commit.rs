@@ -223,6 +223,8 @@ async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
             Ok::<_, Error>((Logs { run, chunk, space, unused: area.drain() }, writes))
         }
     };
+    let last_disk = log.iter().chain(changes.data.iter()).map(|extent| extent.start.disk()).max();
+    outwait_read_errors(core, volume, last_disk.unwrap_or(0)).await?;
     let (mut writes, began) = (Writes::new(volume), core.env.now());
     write_data(&mut writes, &changes).await?;
     let (logs, writes) = write_logs(writes, log).await?;
@@ -280,6 +282,18 @@ async fn meanwhile_send<T>(core: &Core, life: &Life, waiting: impl Future<Output
         }
     };
     select(pin!(waiting), pin!(sending)).await.factor_first().0
+}
+
+/// An added disk is opened at its first use, which reads a signpost and a label. We have space on it, so both exist, and
+/// a disk that fails to read them may soon do better. To fail instead would end the node.
+async fn outwait_read_errors(core: &Core, volume: &shoal_disk::Volume, disk: usize) -> Result<()> {
+    use shoal_disk::Error::{Malformed, Unreadable};
+    while let Err(error @ (Malformed(_) | Unreadable { .. })) = volume.reach(disk).await {
+        tracing::warn!(%error, disk, "can't open a disk that was added; trying again");
+        core.env.sleep(core.settings.lease / 4).await;
+        core.with(|state| state.check_alive())?;
+    }
+    Ok(())
 }
 
 async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
