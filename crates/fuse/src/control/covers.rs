@@ -9,6 +9,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxAttributes, StatxFlags};
 use shoal_format::Ino;
@@ -24,6 +25,8 @@ use crate::snapshots::is_in_snapshots;
 use crate::{callers, mount_table};
 
 const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
+/// For going to all of a caller's masks. It can't be interrupted meanwhile.
+const VISITING: Duration = Duration::from_secs(2);
 
 /// `asker` is waiting in an `ioctl` on `top`.
 pub async fn find(
@@ -33,19 +36,24 @@ pub async fn find(
     seat: Arc<Seat>,
 ) -> Result<Covered> {
     let thread = asker.thread;
-    let looking = node.env().blocking(move || match callers::descriptor(thread) {
-        Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
-        // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
-        None if callers::may_trace(thread) => Err(Error::Retry),
-        None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
-    });
-    let (covered, confines) = looking.await?;
-    let hidden = if is_in_snapshots(top) {
-        confines::hidden_in(node, asker, device, |hidden| !hidden.has_doubts()).await?
-    } else {
-        // The witness sees to any live masks that the table doesn't lead to.
-        node.hidden_by(&confines).await.unwrap_or_default()
+    let look = || {
+        let seat = seat.clone();
+        node.env().blocking(move || match callers::descriptor(thread) {
+            Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
+            // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
+            None if callers::may_trace(thread) => Err(Error::Retry),
+            None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
+        })
     };
+    let ((covered, mut confines), mut hidden) = (look().await?, Default::default());
+    if is_in_snapshots(top) {
+        hidden = confines::hidden_in(node, asker, device, |hidden| !hidden.has_doubts()).await?;
+    } else if confines.has_masks() {
+        // If this fails, each hit's path is still checked.
+        let _ =
+            node.env().timeout(VISITING, Box::pin(node.visit_masks(&confines, top, covered.clone()))).await;
+        confines = look().await.map_or(confines, |(_, later)| later);
+    }
     Ok(covered.within(confines, hidden))
 }
 

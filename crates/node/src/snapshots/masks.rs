@@ -21,7 +21,7 @@ use shoal_format::{Ino, Key};
 use crate::fs::File;
 use crate::state::Core;
 use crate::txn::Effect;
-use crate::{Error, Node, Result};
+use crate::{Caller, Covered, Error, Node, Result};
 
 const TOO_MANY: Error = Error::Invalid("too many other mounts lie on this one");
 const NO_ROOT: Error =
@@ -176,18 +176,24 @@ impl Hidden {
 }
 
 impl Node {
-    /// What those masks hide here. This may be the view of a snapshot.
+    /// What those masks hide in this view of a snapshot.
     pub async fn hidden_by(&self, confines: &Confines) -> Result<Hidden> {
-        if !confines.has_masks() {
+        let Some(image) = self.core.image.as_ref().filter(|_| confines.has_masks()) else {
             return Ok(Hidden::default());
-        }
-        let live = match &self.core.image {
-            Some(image) => image.live.upgrade().ok_or(Error::Left)?,
-            None => self.core.clone(),
         };
+        let live = image.live.upgrade().ok_or(Error::Left)?;
         let masks = confines.resolve(&live).await?;
         let hidden = masks.hidden_in(&*self.core).await?;
-        // In the live volume, a witness finds the masks that have moved.
-        Ok(if self.core.image.is_some() { Hidden { in_doubt: masks.in_doubt, ..hidden } } else { hidden })
+        Ok(Hidden { in_doubt: masks.in_doubt, ..hidden })
+    }
+
+    /// Has the witness of `covered` go to each live mask beneath `top`, so that it knows those which no hit's path crosses.
+    /// The table alone won't do: a mount stays in it after another node has replaced its name, until that is looked up.
+    pub async fn visit_masks(&self, confines: &Confines, top: Ino, covered: Covered) -> Result<()> {
+        let masks = confines.resolve(&self.core).await?;
+        let inos = BTreeSet::from_iter(masks.covered.iter().map(|(_, entry)| entry.ino));
+        let mut search = self.paths_of(inos.into_iter().collect(), top, Caller { covered, ..Caller::ROOT });
+        while Box::pin(search.next()).await?.is_some() {}
+        Ok(())
     }
 }

@@ -284,7 +284,7 @@ impl<'a> Batch<'a> {
             let known = known.ok_or(Error::Stale)?;
             let is_open = known.rights().read
                 && known.rights().search
-                && !caller.covered.is_known(known.parent, &known.name, at);
+                && (at == top || !caller.covered.is_known(known.parent, &known.name, at));
             if !is_open || at == top || at == Ino::ROOT {
                 let way = Way { path: PathId::EMPTY, depth: 0, is_under: under.is_none_or(|it| it == top) };
                 break *self.ways.entry(at).or_insert((is_open && at == top).then_some(way));

@@ -244,7 +244,7 @@ impl Side {
             for (&dir, inode) in dirs.iter().zip(self.inodes(&dirs).await?) {
                 let inode = Inode::decode(&inode.ok_or(BROKEN)?)?;
                 let is_open = !covered.contains(&dir)
-                    && !self.hidden.contains(inode.parent, &inode.name, dir)
+                    && (dir == viewer.top || !self.hidden.contains(inode.parent, &inode.name, dir))
                     && self.allows(&viewer.caller, &[Caller::READ, Caller::SEARCH], dir, &inode).await?;
                 self.dir_bytes += 2 * size_of::<(Ino, Directory)>() + inode.name.len();
                 if self.dir_bytes > most_bytes {
@@ -278,7 +278,7 @@ impl Side {
 
     /// Whether the caller could find `ino` by this name.
     pub fn shows(&self, (dir, name): &Link, ino: Ino) -> bool {
-        self.is_open(*dir) && !self.hidden.contains(*dir, name, ino)
+        self.is_open(*dir) && (*dir == ino || !self.hidden.contains(*dir, name, ino))
     }
 
     /// For a name in an open directory.
