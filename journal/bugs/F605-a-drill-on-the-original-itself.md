@@ -4,7 +4,7 @@
 
 **Cause.** Only links at or beneath the directory were looked for. Links above it can't be refused, since a true copy may have them too.
 
-**Fix.** Once a store's disk is led, the store writes its directory's identity (inode, birth time and device) to the file `original`. A copy has the file, but another identity. A store with `--copy`, and `up` in a copied directory, refuse a disk where the two agree.
+**Fix.** Once a store's disk is led, the store writes its directory's identity (inode, birth time and device) to the file `original`. A copy has the file, but another identity. A store with `--copy`, and `up` in a copied directory, refuse a disk where the two agree. The store does so only at another path than the file has: the first attempt refused the declared snapshot of `snapshot-under-the-same-name` too.
 
 **Test.** The trials `copy-by-a-linked-parent-is-the-original` and `drill-on-a-bind-mounted-store`.
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
-use shoal_cluster::state_dir;
+use shoal_cluster::{Original, state_dir};
 use shoal_env::{Env, Lane, Threads};
 use shoal_format::witness::Role;
 use shoal_store::{BlockDevice, Files, Forgetful, Medium};
@@ -67,13 +67,13 @@ impl Store {
         {
             bail!("{} is a link, and no copy; copy the disk with `cp -aL --sparse=always`", link.display());
         }
-        if config.copy.is_some() && shoal_cluster::original_of(&self.disk).is_some_and(|of| of != config.copy)
-        {
+        if let Some(original) = config.copy.as_ref().and_then(|copy| Original::behind(&self.disk, copy)) {
             bail!(
-                "{0} leads to an original, and is no copy; copy the disk with `cp -aL --sparse=always`. \
-                 If its volume no longer needs it, delete {0}/{1}",
+                "{} leads to {}, and is no copy; copy the disk with `cp -aL --sparse=always`. \
+                 If its volume no longer needs it, delete its file `{}`",
                 self.disk.display(),
-                shoal_cluster::ORIGINAL
+                original.display(),
+                Original::FILE
             );
         }
         let mut daemon = Daemon::start("store", &self.daemon)?;
@@ -146,10 +146,10 @@ impl Store {
 async fn mark_once_led(env: Env, store: shoal_store::Store, disk: PathBuf) {
     // A backup may take the directory's path meanwhile.
     let Some(dir) = disk.is_dir().then(|| File::open(&disk).ok()).flatten() else { return };
-    let copy = store.until_led().await;
+    let (copy, given) = (store.until_led().await, disk.clone());
     let mark = move || {
         let path = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
-        shoal_cluster::mark_original(&path, copy.as_deref())
+        Original::mark(&path, &given, copy)
     };
     if let Err(why) = env.blocking(mark).await {
         tracing::warn!("can't mark {} as an original: {why:#}", disk.display());

@@ -54,7 +54,7 @@ pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
 pub use check::{check, check_with, check_with_added};
 pub use config::{Config, status};
-pub use links::{ORIGINAL, find_link, mark_original, original_of};
+pub use links::{Original, find_link};
 use manifest::{Manifest, Name};
 pub use manifest::{Role, Watch};
 pub use memory::data_cache_bytes;
