@@ -8,4 +8,4 @@
 
 **Test.** The trials `full-volume-cant-delete-during-a-removal` and `stores-lost-on-a-full-volume-during-a-removal`.
 
-**Cost.** `df` drops by the whole disk as its removal begins.
+**Cost.** `df` drops by the whole disk as its removal begins. The move itself takes space as files do, so on a full volume it still waits for room.

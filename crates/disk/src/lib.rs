@@ -89,6 +89,11 @@ pub trait Disk: Send + Sync {
 
     fn size(&self) -> u64;
 
+    /// How much of that a new label may take.
+    fn size_for_volume(&self) -> u64 {
+        self.size()
+    }
+
     /// That of its store, as last heard. `None` if it has no store.
     fn release(&self) -> Option<Release> {
         None
@@ -178,6 +183,11 @@ pub trait Disk: Send + Sync {
     /// For the first disk, which has this label: why nobody may lead it now, in words for the operator.
     async fn why_closed(&self, _: &Label) -> Result<Option<String>> {
         Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
+    }
+
+    /// For the first disk: false while another claim is under way. If not, it holds off others until this handle is dropped.
+    async fn take_turn_to_claim(&self) -> Result<bool> {
+        Ok(true)
     }
 
     /// Fails if this disk would refuse `claim`. It changes nothing.

@@ -192,6 +192,8 @@ pub enum Control {
     Close,
     /// From the leader to a further disk: the address of the first. Since protocol 17.
     FirstStore(String),
+    /// Asks to be the only one who claims this first disk, for as long as the connection lasts. Since protocol 17.
+    TakeTurnToClaim,
 }
 
 /// The reply to a [`Control`], and to a flush.

@@ -106,8 +106,14 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
         if !disk.take_lead(term, "mkfs", Some(lead)).await? {
             return refuse(device, "is in use, or is named twice");
         }
-        let label =
-            Label { volume, index, disks: devices.len(), size: disk.size(), journal_bytes, serial: 0 };
+        let label = Label {
+            volume,
+            index,
+            disks: devices.len(),
+            size: disk.size_for_volume(),
+            journal_bytes,
+            serial: 0,
+        };
         let disk = device.open(Access::Leader(term)).await?;
         disk.enlist(&label, None).await?;
         disks.push((disk, label));

@@ -66,6 +66,8 @@ pub struct Inner {
     links: BTreeMap<u64, Weak<Link>>,
     /// How many were alive when the dead were last cleared out.
     live_links: usize,
+    /// Whose turn it is to claim.
+    claimant: Weak<Link>,
 }
 
 pub struct Link {
@@ -139,10 +141,19 @@ impl Gate {
     pub fn new(shared: &Arc<Shared>, state: State, relatives: Relatives, keeps_roster: bool) -> Self {
         let phase = if state.rolled_back { Phase::Disproved } else { Phase::Vouching };
         let attendance = Attendance::new(phase, shared.env.random(), shared.env.now());
-        let (step, has_been_led, links, live_links) = Default::default();
+        let (step, has_been_led, links, live_links, claimant) = Default::default();
         let (saves, lead_taken, stepping, changed, has_knocks, has_had_writer, is_asking_for_keys) =
             Default::default();
-        let inner = Mutex::new(Inner { state, relatives, attendance, step, has_been_led, links, live_links });
+        let inner = Mutex::new(Inner {
+            state,
+            relatives,
+            attendance,
+            step,
+            has_been_led,
+            links,
+            live_links,
+            claimant,
+        });
         Self {
             shared: shared.clone(),
             keeps_roster,
@@ -254,6 +265,14 @@ impl Gate {
                     let has_reached = state.past.has_reached(progress);
                     drop(inner);
                     return Ok(self.answer(has_reached));
+                }
+                Control::TakeTurnToClaim => {
+                    if inner.claimant.strong_count() == 0 {
+                        inner.claimant = session.link();
+                    }
+                    let has_turn = inner.claimant.ptr_eq(&session.link());
+                    drop(inner);
+                    return Ok(self.answer(has_turn));
                 }
                 Control::Knock => {
                     drop(inner);

@@ -273,6 +273,10 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::Attend(report)).await?.call.map(|call| *call))
     }
 
+    async fn take_turn_to_claim(&self) -> Result<bool> {
+        Ok(!self.speaks(17) || self.ask(Control::TakeTurnToClaim).await?.yes)
+    }
+
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
         if !matches!(claim.kind, ClaimKind::Copy(_)) {
             self.refuse_undeclared(claim.kind.copy(self.copy.as_ref()))?;

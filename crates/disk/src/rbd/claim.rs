@@ -15,7 +15,7 @@ use super::entry::{Entry, Furthest};
 use super::image::Image;
 use super::line::{Current, Pointer};
 use super::record::{ADDRESS, BEAT, Record};
-use super::{marks, stamp};
+use super::{marks, stamp, tail};
 
 /// A leader beats many times in this long.
 const STILLNESS: Duration = Duration::from_secs(2);
@@ -47,11 +47,10 @@ pub fn why_closed(record: &Record, volume: VolumeId) -> io::Result<Option<String
     }))
 }
 
-/// Whether the image is sound, and no pool has an object for its line, as after an earlier release.
+/// Whether no pool has an object for the image's line, as after an earlier release.
 pub fn is_unlisted(record: &Record, volume: VolumeId) -> io::Result<bool> {
     let (pool, line) = (record.image.pool(), line_of(&record.image, volume)?);
     Ok(Pointer::read(pool, line)?.current.is_none()
-        && stamp::judge(record)?.is_ok()
         && Pointer::read_all(pool, line)?.iter().all(|pointer| pointer.current.is_none()))
 }
 
@@ -106,6 +105,12 @@ fn is_led(entry: &Entry) -> io::Result<bool> {
 
 /// It changes nothing.
 pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
+    if !matches!(kind, ClaimKind::Copy(_)) && tail::is_missing(&record.image)? {
+        return Ok(Err(format!(
+            "the image named as disk {} is a copy that was cut short; copy it again. To salvage what it has: shoal claim copy NAME",
+            label.index
+        )));
+    }
     let present = marks::read(&record.image)?.copy;
     let verdict = check_record(record, label, kind)?.map_err(|why| advice_for(present.as_ref(), why));
     Ok(match kind {
@@ -176,8 +181,14 @@ pub fn carry_out(record: &Record, writable: &Image, label: &Label, kind: &ClaimK
     if label.index == 0 {
         inherit_revocations(record, label.volume)?;
     }
-    writable.remove_meta(DECLARATION)?;
     let interrupted = || Ok(Err("another claim, or a server, has come in between; try again".into()));
+    // Of rival claims for a new copy, only one finds the declaration.
+    if !writable.remove_meta(DECLARATION)?
+        && let ClaimKind::Copy(copy) = kind
+        && line_of(writable, label.volume)?.copy != Some(copy.id)
+    {
+        return interrupted();
+    }
     let Some(term) = record.entry.close(None)? else { return interrupted() };
     for (former, furthest) in &formers.entries {
         // After a move nothing may be lost, so a leader that has gone on meanwhile stops the claim.

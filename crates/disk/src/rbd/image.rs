@@ -129,12 +129,12 @@ impl Image {
         }
     }
 
-    /// Blocks.
-    pub fn remove_meta(&self, key: &CStr) -> io::Result<()> {
+    /// Gives whether it was there. Blocks.
+    pub fn remove_meta(&self, key: &CStr) -> io::Result<bool> {
         // SAFETY: the image is open.
         match unsafe { sys::rbd_metadata_remove(self.open.handle, key.as_ptr()) } {
-            result if result == -libc::ENOENT => Ok(()),
-            result => checked(result),
+            result if result == -libc::ENOENT => Ok(false),
+            result => checked(result).map(|()| true),
         }
     }
 

@@ -17,6 +17,7 @@ mod record;
 mod revoked;
 mod stamp;
 mod sys;
+mod tail;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -301,6 +302,10 @@ impl Disk for RbdDisk {
         self.0.bounds.size
     }
 
+    fn size_for_volume(&self) -> u64 {
+        self.size().saturating_sub(SECTOR)
+    }
+
     fn failure(&self) -> Option<Error> {
         self.0.end.get().cloned()
     }
@@ -385,7 +390,11 @@ impl Disk for RbdDisk {
         self.0.term()?;
         let (label, image, mark) = (*label, self.0.image.clone(), copy.cloned());
         *self.0.copy.lock() = mark.clone();
+        let has_room_for_tail = label.size <= self.size_for_volume();
         self.ask(move |_| {
+            if has_room_for_tail {
+                tail::write(&image)?;
+            }
             marks::change(&image, |marks| marks.copy = mark.clone())?;
             if label.index == 0 { claim::list(&image, label.volume) } else { Ok(()) }
         })
@@ -398,6 +407,9 @@ impl Disk for RbdDisk {
 
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
         let (label, kind) = (*label, claim.kind.clone());
+        if label.index == 0 && !kind.overrules() {
+            opening::refuse_older_than_rivals(self, label.volume).await?;
+        }
         self.ask(move |record| claim::check(record, &label, &kind)).await?.map_err(Error::Volume)
     }
 

@@ -3,8 +3,10 @@
 //! Those releases kept no line. An image of theirs is listed at once if it is the volume's only sound first image. If there
 //! are two, either may be a restore or a rehearsal, so both wait for a claim.
 
+use std::sync::Arc;
+
 use shoal_format::VolumeId;
-use shoal_format::witness::advice_for;
+use shoal_format::witness::{advice_for, old_disk};
 
 use super::{Address, RbdDisk, claim, device, line, marks, renamed, stamp};
 use crate::{Access, Disk, Error, Result, read_label};
@@ -20,8 +22,11 @@ pub(super) async fn why_closed(disk: &RbdDisk, volume: VolumeId) -> Result<Optio
                 .ok_or_else(renamed)
         })
         .await?;
-        if disk.ask(move |record| claim::is_unlisted(record, volume)).await? {
-            if let Some(rival) = rival(disk, volume).await? {
+        if disk
+            .ask(move |record| Ok(stamp::judge(record)?.is_ok() && claim::is_unlisted(record, volume)?))
+            .await?
+        {
+            if let Some(rival) = rivals(disk, volume).await?.first().map(|rival| rival.name()) {
                 return Ok(Some(stamp::unclaimed(&format!(
                     "an earlier release has also served it as {rival}"
                 ))));
@@ -34,9 +39,24 @@ pub(super) async fn why_closed(disk: &RbdDisk, volume: VolumeId) -> Result<Optio
     Ok(why.map(|why| advice_for(disk.copy().as_ref(), why)))
 }
 
-/// The address of another sound first image of the same line.
-async fn rival(disk: &RbdDisk, volume: VolumeId) -> Result<Option<String>> {
-    let ours = disk.name().to_owned();
+/// For `claim latest` on a new copy, while no line names the image that it must have caught up with.
+pub(super) async fn refuse_older_than_rivals(disk: &RbdDisk, volume: VolumeId) -> Result<()> {
+    if disk
+        .ask(move |record| Ok(!record.entry.has_been_led()? && claim::is_unlisted(record, volume)?))
+        .await?
+    {
+        for rival in rivals(disk, volume).await? {
+            if !disk.has_reached(rival.progress()).await? {
+                return Err(Error::Volume(old_disk(format_args!("{} is further on", rival.name()))));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The other sound first images of the same line.
+async fn rivals(disk: &RbdDisk, volume: VolumeId) -> Result<Vec<Arc<dyn Disk>>> {
+    let (ours, mut rivals) = (disk.name().to_owned(), Vec::new());
     let others = disk.ask(move |record| {
         let (ours, others) = (Address::parse(&ours)?, line::images_beside(&record.entry.env, &record.image)?);
         Ok(Vec::from_iter(others.iter().map(|(pool, image)| ours.beside(pool, image))))
@@ -49,8 +69,8 @@ async fn rival(disk: &RbdDisk, volume: VolumeId) -> Result<Option<String>> {
         let is_first =
             read_label(&*other).await?.is_ok_and(|label| (label.volume, label.index) == (volume, 0));
         if is_first && other.copy() == disk.copy() {
-            return Ok(Some(address));
+            rivals.push(other);
         }
     }
-    Ok(None)
+    Ok(rivals)
 }

@@ -176,6 +176,10 @@ impl Disk for Handle {
         self.disk().map_or(self.label.size, |disk| disk.size())
     }
 
+    fn size_for_volume(&self) -> u64 {
+        self.label.size
+    }
+
     fn release(&self) -> Option<Release> {
         self.disk()?.release()
     }
@@ -277,6 +281,10 @@ impl Disk for Handle {
 
     async fn why_closed(&self, label: &Label) -> Result<Option<String>> {
         Ok(pass_on!(self.why_closed(label)).unwrap_or_default())
+    }
+
+    async fn take_turn_to_claim(&self) -> Result<bool> {
+        Ok(pass_on!(self.take_turn_to_claim()).unwrap_or(true))
     }
 
     async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {

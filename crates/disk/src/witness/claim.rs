@@ -8,19 +8,22 @@ use futures::future::try_join_all;
 use shoal_env::Env;
 use shoal_format::witness::{Claim, ClaimKind, why_other_line};
 
-use super::Labelled;
+use super::{Labelled, PAUSE};
 use crate::added::{copy_id, may_be_anothers};
 use crate::recover::refuse_old_among;
 use crate::{Access, Device, Error, Result, Volume, device, is_rbd, is_same, notes, read_signpost};
 
 /// Several of a leader's beats.
 const BEATS: Duration = Duration::from_secs(1);
+/// How long a claim waits for another to end.
+const TURN_TIME: Duration = Duration::from_secs(30);
 /// A disk that was left behind may well be gone, so it is waited for no longer.
 const FORMER_TIME: Duration = Duration::from_secs(20);
 
 /// Returns once the volume is open. If it is refused, nothing has changed. One that is interrupted must be given again.
 /// With the name of a `copy`, it changes no disk but that copy's.
 pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: Option<&str>) -> Result<()> {
+    let _turn = take_turn(env, devices).await?;
     let named = Labelled::open_all(devices).await?;
     let first = named[0].clone();
     let claim = &Claim { kind: within_copy(&claim.kind, copy, &first)?, ..claim.clone() };
@@ -54,6 +57,18 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
     disks.judge(&further, claim).await?;
     disks.give(env, &further, claim).await?;
     first.disk.claim(&first.label, claim).await
+}
+
+/// Waits for other claims to end, and holds off later ones until the result is dropped. Two could each get some of the disks.
+async fn take_turn(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Labelled> {
+    let (first, until) = (Labelled::first(devices).await?, env.now() + TURN_TIME);
+    while !first.disk.take_turn_to_claim().await? {
+        if env.now() >= until {
+            return Err(Error::Volume("another claim is under way; nothing was changed".into()));
+        }
+        env.sleep(PAUSE).await;
+    }
+    Ok(first)
 }
 
 /// What a claim comes to for a process that was given `--copy`. A copy is restored by being claimed as itself.
@@ -138,7 +153,10 @@ impl Disks {
 
     /// Gives it to them, and closes the disks that they replace. A server that isn't told of a move would use those.
     async fn give(&self, env: &Env, further: &[&Labelled], claim: &Claim) -> Result<()> {
-        try_join_all(further.iter().map(|it| it.disk.claim(&it.label, claim))).await?;
+        // In order, so that a claim which loses the first of them to a rival takes no other.
+        for it in further {
+            it.disk.claim(&it.label, claim).await?;
+        }
         let open_anew = async |it: &Labelled| device(env, it.device.name()).open(Access::Observer).await;
         for former in &self.formers {
             let claimed = open_anew(&self.chain[former.label.index]).await?;

@@ -141,7 +141,8 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     }
     let device = shoal_disk::device(env, address);
     let disk = device.open(Access::Observer).await?;
-    let (lead, label) = (disk.lead().await?, Label { index, size: disk.size(), serial, ..*volume.label() });
+    let (lead, label) =
+        (disk.lead().await?, Label { index, size: disk.size_for_volume(), serial, ..*volume.label() });
     match read_label(&*disk).await? {
         Ok(found) if volume.labels().any(|ours| *ours == found) => {
             if volume.is_removed(found.index) {

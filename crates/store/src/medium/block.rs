@@ -4,8 +4,10 @@
 //! |---|---|
 //! | 0, 512 KiB | One line: `shoal-store 2 SIZE`. Written last when the disk is made. |
 //! | 4 KiB, 768 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
+//! | 2 MiB | The two values that the tail may have, each written like the count. |
 //! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
 //! | 16 MiB | The disk. |
+//! | After the disk, if there is room | The *tail*: the checksum of the state, written like the count. It gives away a copy that was cut short. |
 //!
 //! The state goes to its first place and then to its second, so one of them is always whole.
 //!
@@ -34,6 +36,7 @@ const LINE_OFFSETS: [u64; 2] = [0, 512 << 10];
 const COUNT_OFFSETS: [u64; 2] = [SECTOR, 768 << 10];
 const STATE_BYTES: u64 = 4 * MIB;
 const STATE_OFFSETS: [u64; 2] = [STATE_BYTES, 2 * STATE_BYTES];
+const TAILS_OFFSET: u64 = 2 * MIB;
 const HEADER_BYTES: u64 = 16 * MIB;
 
 pub struct BlockDevice {
@@ -53,7 +56,7 @@ impl BlockDevice {
     pub fn create(path: &Path, size: u64) -> io::Result<Self> {
         let create = || {
             let mut file = claim(path)?;
-            let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
+            let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES + SECTOR);
             let size = size.min(room).min(DiskAddr::MAX_DISK_SIZE) / SECTOR * SECTOR;
             if size < HEADER_BYTES {
                 return Err(io::Error::new(ErrorKind::InvalidInput, "that would hold less than 16 MiB"));
@@ -103,11 +106,36 @@ impl BlockDevice {
         }
         let is_of_earlier_version = (version < VERSION).into();
         let device = Self { file, size, is_of_earlier_version, dirty: false.into(), flushes: flushes.into() };
+        device.refuse_partial_copy()?;
         // The next save spoils the first copy for a moment, so the second must be as good.
         if let Some(state) = device.state_at(STATE_OFFSETS[0])? {
             device.save_state_at(STATE_OFFSETS[1], &state)?;
         }
         Ok(device)
+    }
+
+    /// Zero if that is damaged. `None` if it can't be read, as where an earlier release left no room.
+    fn tail(&self) -> Option<u64> {
+        read(&self.file, HEADER_BYTES + self.size, SECTOR).ok().map(|sector| decode_count(&sector))
+    }
+
+    fn refuse_partial_copy(&self) -> io::Result<()> {
+        let allowed = read(&self.file, TAILS_OFFSET, 2 * COUNT_BYTES as u64).unwrap_or_default();
+        let allowed = Vec::from_iter(allowed.chunks(COUNT_BYTES).map(decode_count));
+        if allowed.is_empty()
+            || allowed.contains(&0)
+            || self.tail().is_none_or(|tail| allowed.contains(&tail))
+        {
+            return Ok(());
+        }
+        let why = "its end doesn't go with its start, so it is a copy that was cut short; copy the whole device again. \
+                   If there is no other, give up what is missing: dd if=/dev/zero of=DEVICE bs=4K seek=512 count=1";
+        Err(io::Error::new(ErrorKind::InvalidData, why))
+    }
+
+    fn write_sector(&self, offset: u64, mut bytes: Vec<u8>) -> io::Result<()> {
+        bytes.resize(SECTOR as usize, 0);
+        self.file.write_all_at(&bytes, offset)
     }
 
     /// `None` unless it is whole.
@@ -184,7 +212,16 @@ impl Medium for BlockDevice {
     }
 
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
-        STATE_OFFSETS.into_iter().try_for_each(|offset| self.save_state_at(offset, state))
+        // The header durably allows both tails before the one becomes the other.
+        let tails = self.tail().map(|old| [old, xxh3_64(state)].map(encode_count));
+        if let Some(tails) = &tails {
+            self.write_sector(TAILS_OFFSET, tails.concat())?;
+        }
+        self.save_state_at(STATE_OFFSETS[0], state)?;
+        if let Some([_, new]) = tails {
+            self.write_sector(HEADER_BYTES + self.size, new)?;
+        }
+        self.save_state_at(STATE_OFFSETS[1], state)
     }
 
     fn raise_version(&self) -> io::Result<()> {

@@ -187,7 +187,7 @@ fn so_does_the_death_of_a_forgetful_store() {
 
 #[test]
 fn a_block_device_keeps_its_count_and_state_and_has_one_user() {
-    let device = Loop::new(80 * MIB);
+    let device = Loop::new(80 * MIB + SECTOR);
     let kind = |opened: std::io::Result<BlockDevice>| opened.err().map(|error| error.kind());
     let medium = once_free(|| BlockDevice::create(&device.0, SIZE));
     assert_eq!((medium.size(), medium.load_state().unwrap()), (64 * MIB, None));
@@ -346,7 +346,7 @@ fn no_one_sector_of_a_stores_own_is_needed() {
         files.save_state(b"state").unwrap();
     }
 
-    let device = Loop::new(80 * MIB);
+    let device = Loop::new(80 * MIB + SECTOR);
     fill(&once_free(|| BlockDevice::create(&device.0, SIZE)));
     for at in [0, 512 << 10, SECTOR, 768 << 10, 0] {
         wipe(&device.0, at);

@@ -1,0 +1,11 @@
+# F618: half a copy of a device or an image was served
+
+**How it showed.** It was found by an independent test of the operator's tools. A `dd` or an `rbd cp` was cut short. The copy opened and the original was closed, and synced files gave `EIO`.
+
+**Cause.** All that vouches for such a disk was at its start, which is copied first.
+
+**Fix.** A sector after the disk now has a mark that the header also has. On a device it changes with each save of the state, since the target may hold an earlier copy. Reading all the volume's data at each claim was rejected, since that takes as long as the copy did.
+
+**Test.** The trials `half-copied-device-is-served` and `ceph-claim-takes-half-a-copy`.
+
+**Cost.** New disks are one sector smaller. It doesn't protect an image that an earlier release labelled, or a device that one filled to its end, nor against a copier that writes the end first.
