@@ -130,7 +130,10 @@ impl Link {
         self.awaiting_close.clear();
         // The change may have been committed, and the next incarnation can tell of it just as well.
         self.pending.retain(|_, pending| match &pending.message {
-            ToServer::Call { call: Call::Announce(_, notice), .. } => !notice.asks_for_commit(),
+            ToServer::Call { call: Call::Announce(_, notice), .. } => {
+                // Whoever waits for the answer to a question asks again, or learns that the node has ended.
+                !matches!(notice, Notice::Counting | Notice::Wanted(_) | Notice::Overwriting(_))
+            }
             _ => false,
         });
     }
