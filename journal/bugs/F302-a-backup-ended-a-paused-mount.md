@@ -4,7 +4,7 @@
 
 **The cause.** A snapshot fenced any silent node that might have changes. A tree's quota took its locks, to relabel its files.
 
-**The fix.** Both wait until the node is back or closed, by [the one round of commits](F205-totals-ignored-a-timeout.md). A scheduled snapshot still goes ahead.
+**The fix.** Both wait until the node is back or closed, by [the one round of commits](F205-totals-ignored-a-timeout.md). A scheduled snapshot still goes ahead. Relabelling is a chore, which takes no lock from a silent node.
 
 **Tests.** The trial `backup-ends-a-paused-mount`. The scenario in `sim/snapshots.rs` that demanded the fence now demands the wait, no loss, and that no writer is held up.
 

@@ -154,8 +154,8 @@ pub struct Bulletin {
     pub edition: u64,
     /// The last edition that lacked a quota of the one before, or else the first.
     pub last_removal: u64,
-    /// Some node can't commit in time, so what is used may be far more than it says.
-    pub is_in_doubt: crate::release::Since<17, bool>,
+    /// Some node can't commit its changes under these in time, so what is used may be far more than it says.
+    pub in_doubt: crate::release::Since<17, Vec<Subject>>,
 }
 
 impl Bulletin {

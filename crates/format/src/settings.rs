@@ -301,6 +301,11 @@ impl Settings {
         longest_between_heartbeats(self.heartbeat, self.lease) + self.heartbeat
     }
 
+    /// A change that is older than this should have been committed.
+    pub fn commit_is_overdue_after(&self) -> Duration {
+        self.commit_interval + 2 * self.heartbeat
+    }
+
     /// With no more in an inode than the format allows.
     #[must_use]
     pub fn within_format(self) -> Self {

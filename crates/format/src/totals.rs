@@ -319,9 +319,11 @@ pub enum Request {
     Beneath(Ino),
     /// Fails unless the totals are exact, or soon become so.
     Ready,
-    /// Has every node commit, and later news count that. If it `is_urgent`, a silent node is waited for only until its lease is over.
+    /// Has every node commit, and later news count that. If it `is_urgent`, only nodes that are behind under `subjects`
+    /// are waited for beyond a few seconds.
     Settle {
         is_urgent: bool,
+        subjects: crate::release::Since<17, Vec<crate::quota::Subject>>,
     },
     LimitUser {
         uid: u32,

@@ -507,8 +507,8 @@ pub enum Call {
         urgent: bool,
         has_unsafe_sendfile: bool,
         served: crate::status::Served,
-        /// It has had changes under a quota for longer than a commit should take.
-        is_behind: release::Since<17, bool>,
+        /// The quotas under which it has had changes for longer than a commit should take.
+        behind: release::Since<17, Vec<crate::quota::Subject>>,
     },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.

@@ -220,7 +220,7 @@ impl State {
                 urgent: !self.has_lease(now),
                 has_unsafe_sendfile,
                 served: self.served(),
-                is_behind: Since(self.is_behind_under_quota()),
+                behind: Since(self.quotas_behind()),
             },
             now,
         )
@@ -398,7 +398,7 @@ impl Core {
             urgent: true,
             has_unsafe_sendfile: false,
             served: self.with(|state| state.served()),
-            is_behind: Since(self.with(|state| state.is_behind_under_quota())),
+            behind: Since(self.with(|state| state.quotas_behind())),
         })
         .await
         .map(drop)

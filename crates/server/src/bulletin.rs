@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_env::Instant;
-use shoal_format::quota::Bulletin;
+use shoal_format::quota::{Bulletin, Subject};
 use shoal_format::release::Since;
 use shoal_format::state::State;
 
@@ -15,13 +15,19 @@ pub struct Bulletins {
     latest: Mutex<(Bulletin, Instant)>,
     /// Until then some node is taken to be silent, and so to keep deleted files from being freed.
     pub silent_until: Mutex<Instant>,
-    /// Until then some node is taken to be behind with its commits.
-    pub in_doubt_until: Mutex<Instant>,
+    /// For each quota, until when some node is taken to be behind with its commits.
+    pub in_doubt_until: Mutex<BTreeMap<Subject, Instant>>,
 }
 
 impl Bulletins {
     pub fn outdate(&self) {
         self.latest.lock().1 = Instant::default();
+    }
+
+    pub fn in_doubt(&self, now: Instant) -> Vec<Subject> {
+        let mut all = self.in_doubt_until.lock();
+        all.retain(|_, until| now < *until);
+        all.keys().copied().collect()
     }
 
     pub fn latest(&self, state: &State, now: Instant, lasts: Duration) -> Bulletin {
@@ -30,7 +36,7 @@ impl Bulletins {
             let spares_nameless = !state.away.is_empty() || now < *self.silent_until.lock();
             (*bulletin, *until) = (after(bulletin, state, spares_nameless), now + lasts);
         }
-        Bulletin { is_in_doubt: Since(now < *self.in_doubt_until.lock()), ..bulletin.clone() }
+        Bulletin { in_doubt: Since(self.in_doubt(now)), ..bulletin.clone() }
     }
 }
 
@@ -51,7 +57,7 @@ fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
         quotas: quotas.into(),
         is_whole: true,
         edition,
-        is_in_doubt: Since(false),
+        in_doubt: Since::default(),
         last_removal: if has_lost_any { edition } else { last.last_removal.max(1) },
     }
 }

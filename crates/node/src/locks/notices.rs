@@ -59,9 +59,7 @@ impl State {
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
             Notice::Pause(most) => return self.pause_for_snapshot(ticket, most),
             Notice::Resume => return self.resume_after_snapshot(),
-            Notice::Counting if ticket.ino != Ino::VOLUME && !self.may_have_changed_beneath(ticket.ino) => {
-                false
-            }
+            Notice::Counting if ticket.ino != Ino::VOLUME => return self.commit_beneath(ticket),
             Notice::Counting | Notice::Quotas => return self.heed_accountant(ticket, notice),
             Notice::Snapshots { newest } => {
                 self.note_newest_snapshot(newest);

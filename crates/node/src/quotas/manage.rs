@@ -5,6 +5,7 @@ use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::quota::{Label, LimitChange, Limits, Problem, Quota, Subject, Top};
+use shoal_format::release::Since;
 use shoal_format::totals::{Amount, Request};
 
 use super::Liability;
@@ -23,10 +24,11 @@ pub struct ListedQuota {
 }
 
 impl Core {
-    /// Has all nodes commit, and hears how the quotas then stand.
-    pub async fn settle_quotas(&self, is_urgent: bool) -> Result<()> {
+    /// Has all nodes commit, and hears how the quotas then stand. A writer names the `subjects` that it is waiting for.
+    pub async fn settle_quotas(&self, subjects: Vec<Subject>) -> Result<()> {
         self.sync().await?;
-        self.ask_about_totals(Request::Settle { is_urgent }).await?;
+        self.ask_about_totals(Request::Settle { is_urgent: !subjects.is_empty(), subjects: Since(subjects) })
+            .await?;
         self.refresh().await
     }
 
@@ -53,7 +55,7 @@ impl Node {
             Subject::User(uid) => drop(core.ask_about_totals(Request::LimitUser { uid, change }).await?),
             Subject::Tree(dir) => {
                 // This waits for a silent node, which would lose its work if we took its locks.
-                core.settle_quotas(false).await?;
+                core.settle_quotas(Vec::new()).await?;
                 self.limit_tree(dir, change).await?
             }
         }
@@ -87,7 +89,7 @@ impl Node {
     /// Those of the trees that the caller can enter from `top`, and its own. A caller that can see the whole volume gets all users'.
     pub async fn quotas(&self, top: Ino, caller: Caller) -> Result<Vec<ListedQuota>> {
         self.core.ask_about_totals(Request::Ready).await?;
-        self.core.settle_quotas(false).await?;
+        self.core.settle_quotas(Vec::new()).await?;
         let table = self.core.with(|state| state.quotas.table.all.clone());
         let sees_all = top == Ino::ROOT && caller.reads_everything && caller.covered.is_empty();
         let (mut shown, mut trees) = (Vec::new(), Vec::new());

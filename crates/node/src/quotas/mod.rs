@@ -44,10 +44,10 @@ pub struct Quotas {
     lent: BTreeSet<(Ino, Option<u32>)>,
     /// Some quota may have come near its limit since those were last looked at.
     is_any_tight: bool,
-    /// See [`Bulletin::is_in_doubt`].
-    is_in_doubt: bool,
+    /// See [`Bulletin::in_doubt`].
+    in_doubt: Vec<Subject>,
     /// Until then we go by the news all the same, since all nodes have just committed.
-    trusted_until: Instant,
+    trusted_until: BTreeMap<Subject, Instant>,
 }
 
 /// Which quotas can refuse a transaction.
@@ -87,7 +87,8 @@ impl Quotas {
     }
 
     fn is_tight(&self, subject: Subject) -> bool {
-        self.is_in_doubt || refuses(&self.with_own(subject, &self.table.all[&subject]), MOST_ADDED)
+        self.in_doubt.contains(&subject)
+            || refuses(&self.with_own(subject, &self.table.all[&subject]), MOST_ADDED)
     }
 
     fn has_room_for_ring(&self, (tree, uid): (Ino, Option<u32>)) -> bool {
@@ -112,7 +113,7 @@ impl Quotas {
 impl State {
     pub fn hear_of_quotas(&mut self, bulletin: &Bulletin) {
         // The calls in rings were made under the former quotas, and their leases may not outlast those.
-        if bulletin.quotas.is_empty() && !bulletin.is_in_doubt.0 {
+        if bulletin.quotas.is_empty() && bulletin.in_doubt.0.is_empty() {
             self.adopt_quotas(bulletin)
         } else {
             Shut::new(self).adopt_quotas(bulletin)
@@ -120,9 +121,9 @@ impl State {
     }
 
     fn adopt_quotas(&mut self, bulletin: &Bulletin) {
-        let Quotas { table, is_any_tight, is_in_doubt, .. } = &mut self.quotas;
-        *is_in_doubt = bulletin.is_in_doubt.0;
-        *is_any_tight |= *is_in_doubt || !bulletin.quotas.is_empty();
+        let Quotas { table, is_any_tight, in_doubt, .. } = &mut self.quotas;
+        in_doubt.clone_from(&bulletin.in_doubt.0);
+        *is_any_tight |= !in_doubt.is_empty() || !bulletin.quotas.is_empty();
         if bulletin.is_whole {
             table.all.clear();
         }
@@ -134,12 +135,12 @@ impl State {
         }
     }
 
-    /// Whether changes that count towards a quota should have been committed by now.
-    pub fn is_behind_under_quota(&self) -> bool {
-        let in_time = self.settings.commit_interval + 2 * self.settings.heartbeat;
+    /// Those under which we have changes that should have been committed by now.
+    pub fn quotas_behind(&self) -> Vec<Subject> {
+        let in_time = self.settings.commit_is_overdue_after();
         let overdue = self.items.uncommitted().filter(|changes| self.env.now() - changes.since > in_time);
-        let mut lines = overdue.flat_map(|changes| changes.sums.iter());
-        lines.any(|(line, _)| self.quotas.table.subjects_of(line).into_iter().next().is_some())
+        let lines = overdue.flat_map(|changes| changes.sums.iter());
+        Vec::from_iter(BTreeSet::from_iter(lines.flat_map(|(line, _)| self.quotas.table.subjects_of(line))))
     }
 
     fn sum_own(&mut self, heard: CommitNo) {
@@ -176,13 +177,16 @@ impl Txn<'_> {
             }
         }
         let adds = |more: &Amount| more.files > 0 || more.directories > 0 || more.bytes > 0;
+        let grown = growth.iter().filter(|(_, more)| adds(more)).map(|(subject, _)| *subject);
+        let grown = SmallVec::<[Subject; 4]>::from_iter(grown);
+        quotas.trusted_until.retain(|_, until| self.now < *until);
         if is_certain {
-            quotas.trusted_until = self.now + CERTAIN_FOR / 2;
-        } else if quotas.is_in_doubt
-            && self.now >= quotas.trusted_until
-            && growth.iter().any(|(_, more)| adds(more))
+            quotas.trusted_until.extend(grown.iter().map(|it| (*it, self.now + CERTAIN_FOR / 2)));
+        } else if grown
+            .iter()
+            .any(|it| quotas.in_doubt.contains(it) && !quotas.trusted_until.contains_key(it))
         {
-            return Miss::Quota.stop();
+            return Miss::Quota(grown.to_vec()).stop();
         }
         for (subject, more) in growth {
             let quota = quotas.with_own(subject, &quotas.table.all[&subject]);
@@ -195,7 +199,7 @@ impl Txn<'_> {
             if is_certain {
                 quotas.certain_until.insert(subject, self.now + CERTAIN_FOR);
             } else if !quotas.certain_until.contains_key(&subject) {
-                return Miss::Quota.stop();
+                return Miss::Quota(grown.to_vec()).stop();
             }
             self.state.env.mark(Mark::QuotaRefused);
             return Err(Problem::Exceeded.into());

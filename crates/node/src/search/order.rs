@@ -8,19 +8,21 @@
 //!
 //! Neither applies to what has never been committed, since no other node knows of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 use shoal_format::inode::{FileType, Head, Inode, with_outline};
+use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::wire::{Call, Neighbours, Notice, Reply};
+use shoal_format::wire::{Call, Neighbours, Notice, Reply, Ticket};
 use shoal_format::{Ino, Key, Kind};
 use smallvec::SmallVec;
 
 use super::metered::Metered;
 use super::subtree::Listing;
+use crate::changes::Changes;
 use crate::fs::ACCESS_ACL;
 use crate::locks::{OpId, Pins};
 use crate::rings::Shut;
@@ -30,11 +32,13 @@ use crate::{Error, Node, Result};
 
 /// The most directories that are climbed under the node's mutex for one question. Beyond that we assume the worst.
 const MOST_CLIMBED: usize = 256;
+/// Likewise for a file's names.
+const MOST_LINKS: usize = 64;
 
 /// How a set of changes bears on what other nodes' searches can see.
 #[derive(Default)]
 pub struct Visible {
-    /// The directories that held committed inodes when those were changed. [`Ino::VOLUME`] stands for any.
+    /// The directories that held committed inodes before or after a change to those. [`Ino::VOLUME`] stands for any.
     changed_in: BTreeSet<Ino>,
     /// A committed file has a new parent. So a directory that was never committed may hold what others know of.
     has_moved: bool,
@@ -96,16 +100,17 @@ impl State {
         for (key, new) in writes.clone().filter(|(key, _)| key.kind == Kind::Inode) {
             let Ok(Some(old)) = self.items.get(key) else { continue };
             let is_dir = Head::type_of(&old)? == FileType::Directory;
-            let is_new = || self.items.open.items.get(key).is_some_and(|it| it.before.is_none());
-            let may_hold_old = || is_dir && self.items.uncommitted().any(|it| it.visible.has_moved);
-            if is_dir && !reshapes && new.is_some() || is_new() && !may_hold_old() {
+            if is_dir && !reshapes && new.is_some() {
                 continue;
             }
             let head = Head::decode(&old)?;
-            if head.nlink == 0 {
+            if head.nlink == 0 || self.is_unknown_elsewhere(key, &head) {
                 continue;
             }
-            bearing.changed_in.push(if head.has_other_names() { Ino::VOLUME } else { head.parent });
+            bearing.changed_in.push(head.parent);
+            if head.has_other_names() {
+                bearing.changed_in.extend(self.other_parents(key.ino).unwrap_or(vec![Ino::VOLUME]));
+            }
             let Some(new) = new else { continue };
             let own = writes.clone().filter(|(other, _)| other.ino == key.ino);
             if reshapes || !with_outline(&old, |old| with_outline(new, |new| old == new))?? {
@@ -113,6 +118,30 @@ impl State {
             }
         }
         Ok(bearing)
+    }
+
+    /// Whether an inode was never committed, and neither holds nor has taken the name of one that was.
+    fn is_unknown_elsewhere(&self, inode: &Key, head: &Head) -> bool {
+        let is_new = |key: &Key| self.items.open.items.get(key).is_some_and(|it| it.before.is_none());
+        is_new(inode)
+            && self.items.uncommitted().all(|Changes { visible, items, .. }| {
+                let may_hold_old = head.file_type == FileType::Directory && visible.has_moved;
+                let has_old_name = [head.parent, Ino::VOLUME]
+                    .iter()
+                    .any(|dir| visible.changed_in.contains(dir))
+                    && items.get(&Key::entry(head.parent, head.name)).is_some_and(|it| it.before.is_some());
+                !may_hold_old && !has_old_name
+            })
+    }
+
+    /// `None` if they are many, or aren't cached.
+    fn other_parents(&self, file: Ino) -> Option<Vec<Ino>> {
+        let links = self.items.scan(&range::kind(file, Kind::Link), MOST_LINKS).ok();
+        links
+            .filter(|all| all.len() < MOST_LINKS)?
+            .iter()
+            .map(|(link, _)| Some(link.as_link().ok()?.0))
+            .collect()
     }
 
     fn compare<'a>(
@@ -135,6 +164,7 @@ impl State {
         let (before, after) = (Audience::of(old), Audience::of(new));
         let has_other_audience = has_other_acl || permissions(old) != permissions(new) && before != after;
         bearing.has_moved |= from != to;
+        bearing.changed_in.push(to);
         if new.is_dir() && (has_other_audience || from != to || old.name != new.name) {
             bearing.dirs.push(ino);
             bearing.awaited.extend([ino, to]);
@@ -178,15 +208,66 @@ impl State {
         true
     }
 
-    /// Whether rule 1 asks us to commit.
-    pub fn may_have_changed_beneath(&mut self, top: Ino) -> bool {
-        let state = &*Shut::new(self);
-        let dirs = state.items.uncommitted().flat_map(|changes| &changes.visible.changed_in);
-        let mut above = dirs.flat_map(|dir| state.ancestry(*dir)).enumerate();
-        above.any(|(climbed, (dir, inode))| {
-            dir == top || inode.is_none() && dir != Ino::ROOT || climbed == MOST_CLIMBED
-        })
+    /// Answers once nothing that we have changed beneath the ticket's directory is uncommitted.
+    pub fn commit_beneath(&mut self, ticket: Ticket) {
+        let (tops, Some(core)) = (self.tops_of_changes(ticket.ino), self.core.upgrade()) else { return };
+        if tops.as_ref().is_some_and(Vec::is_empty) {
+            return self.note(ticket, false);
+        }
+        self.env.detach(shoal_env::Lane::Prompt, async move {
+            // If we can't commit, as when we are cut off from a store, that must hold up no move elsewhere.
+            let ruling_out = async {
+                loop {
+                    core.env.sleep(core.settings.heartbeat / 2).await;
+                    if let Some(tops) = &tops
+                        && are_outside(&core, tops, ticket.ino).await?
+                    {
+                        return Ok(());
+                    }
+                }
+            };
+            if select(pin!(core.sync()), pin!(ruling_out)).await.factor_first().0.is_ok() {
+                core.with(|state| state.note(ticket, true));
+            }
+        });
     }
+
+    /// Climbs from our changes, and gives the directories at which the cache ends. `None` if some change may be beneath `dir`
+    /// wherever those are.
+    fn tops_of_changes(&mut self, dir: Ino) -> Option<Vec<Ino>> {
+        let state = &*Shut::new(self);
+        let (mut passed, mut tops) = (BTreeSet::new(), Vec::new());
+        for start in state.items.uncommitted().flat_map(|changes| &changes.visible.changed_in) {
+            for (at, inode) in state.ancestry(*start) {
+                if at == dir || at == Ino::VOLUME {
+                    return None;
+                } else if at == Ino::ROOT || !passed.insert(at) {
+                    break;
+                } else if inode.is_none() || passed.len() > MOST_CLIMBED {
+                    tops.push(at);
+                    break;
+                }
+            }
+        }
+        tops.sort_unstable();
+        Some(tops)
+    }
+}
+
+/// Whether the leader's outlines show that none of `dirs` is beneath `top`.
+async fn are_outside(core: &Core, dirs: &[Ino], top: Ino) -> Result<bool> {
+    let reply = core.call(Call::Directories { dirs: dirs.into(), top: Ino::ROOT, view: None }).await?;
+    let Reply::Directories { outlines, .. } = reply else { return Ok(false) };
+    let (outlines, mut passed, mut next) = (BTreeMap::from_iter(outlines), BTreeSet::new(), dirs.to_vec());
+    while let Some(dir) = next.pop() {
+        match outlines.get(&dir) {
+            _ if dir == top => return Ok(false),
+            _ if dir == Ino::ROOT || !passed.insert(dir) => {}
+            Some(outline) => next.push(Head::decode(outline)?.parent),
+            None => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 /// How far an operation has come with rule 1.
@@ -276,7 +357,7 @@ async fn lock_or_outwait(core: &Core, top: Ino) -> Result<()> {
             }
         }
     };
-    futures::future::select(pin!(locking), pin!(asking)).await.factor_first().0
+    select(pin!(locking), pin!(asking)).await.factor_first().0
 }
 
 impl Node {

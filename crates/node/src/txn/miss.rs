@@ -5,6 +5,7 @@ use std::ops::Range;
 use shoal_env::Instant;
 use shoal_format::cold::Chunk;
 use shoal_format::lock::Intent;
+use shoal_format::quota::Subject;
 use shoal_format::status::FileSector;
 use shoal_format::wire::News;
 use shoal_format::{Ino, KeyRange};
@@ -36,8 +37,8 @@ pub enum Miss {
     Room,
     Pace(Instant),
     Untold(Untold),
-    /// One seems to be used up, but other nodes may have made room.
-    Quota,
+    /// One of these seems to be used up, or is in doubt. Other nodes may have changes that decide it.
+    Quota(Vec<Subject>),
     /// Other nodes may have bytes to merge among these.
     Watchers(Ino, Range<u64>),
     /// Other nodes may have changes beneath these directories, which must be committed first.
@@ -62,7 +63,7 @@ impl Miss {
             Miss::Lease => Cause::Lease,
             Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) | Miss::Barrier(_) => Cause::Lock,
             Miss::Items(..) | Miss::Sector(_) | Miss::Chunks(_) => Cause::Read,
-            Miss::Space(_) | Miss::Inodes | Miss::Quota => Cause::Space,
+            Miss::Space(_) | Miss::Inodes | Miss::Quota(_) => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
             Miss::Room | Miss::Pace(_) => Cause::Backlog,
         }

@@ -100,7 +100,7 @@ enum Wait {
     Room,
     Until(Instant),
     Told(Untold),
-    Quota,
+    Quota(Vec<crate::Subject>),
     Watchers(Ino, Range<u64>, OpId),
     Barrier(Vec<Ino>, OpId),
 }
@@ -328,7 +328,7 @@ impl<'a> Op<'a> {
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
-            Miss::Quota => Wait::Quota,
+            Miss::Quota(subjects) => Wait::Quota(subjects),
             Miss::Barrier(dirs) => Wait::Barrier(dirs, id),
             Miss::Pace(until) => Wait::Until(until),
             Miss::Watchers(ino, bytes) => {
@@ -428,7 +428,9 @@ impl<'a> Op<'a> {
                 Box::pin(core.read_chunks(chunks)).await.map(|read| self.chunks.extend(read))
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
-            Wait::Quota => core.settle_quotas(true).await.map(|()| self.has_settled_quotas = true),
+            Wait::Quota(subjects) => {
+                core.settle_quotas(subjects).await.map(|()| self.has_settled_quotas = true)
+            }
             Wait::Barrier(dirs, id) => Box::pin(self.barrier.try_to_pass(core, id, dirs)).await,
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {

@@ -22,11 +22,11 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, is_behind } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, behind } => {
                 let now = parts.env.now();
-                if is_behind.0 {
-                    *parts.backlog.bulletins.in_doubt_until.lock() = now + parts.settings.longest_silence();
-                }
+                let doubts =
+                    behind.0.into_iter().map(|subject| (subject, now + parts.settings.longest_silence()));
+                parts.backlog.bulletins.in_doubt_until.lock().extend(doubts);
                 self.with_roster(|roster| {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {

@@ -4,14 +4,16 @@
 
 mod recount;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, Instant};
-use shoal_format::quota::Problem;
+use shoal_format::quota::{Problem, Subject};
 use shoal_format::record::Record;
 use shoal_format::totals::{Answer, Request, Step, Totals};
 use shoal_format::wire::{Notice, Reply};
@@ -55,12 +57,10 @@ pub struct Rounds {
 
 impl Accountant {
     pub async fn answer(&self, request: Request) -> Result<Reply, Late> {
-        if matches!(request, Request::Beneath(_) | Request::Settle { .. }) {
-            match self.join_round().await {
-                Err(late)
-                    if late.are_all_silent() && matches!(request, Request::Settle { is_urgent: true }) => {}
-                outcome => outcome?,
-            }
+        match &request {
+            Request::Settle { is_urgent: true, subjects } => self.settle_for_writer(&subjects.0).await,
+            Request::Beneath(_) | Request::Settle { .. } => self.join_round().await?,
+            _ => {}
         }
         Ok(Reply::Totals(self.answer_from_commits(request).await))
     }
@@ -128,6 +128,20 @@ impl Accountant {
     /// Until then, no commit's sums may be journalled.
     pub fn is_counting(&self) -> bool {
         self.look(|_| ()).is_some()
+    }
+
+    /// A node that can't commit is waited for only while its heartbeats say that it has changes under these quotas.
+    async fn settle_for_writer(&self, subjects: &[Subject]) {
+        let outwaiting = async {
+            self.env.sleep(self.settings.commit_is_overdue_after() + self.settings.longest_silence()).await;
+            while self.backlog.bulletins.in_doubt(self.env.now()).iter().any(|it| subjects.contains(it)) {
+                self.env.sleep(self.settings.heartbeat).await;
+            }
+        };
+        match select(pin!(self.join_round()), pin!(outwaiting)).await {
+            Either::Left((Err(late), outwaiting)) if !late.are_all_silent() => outwaiting.await,
+            _ => {}
+        }
     }
 
     async fn join_round(&self) -> Result<(), Late> {
