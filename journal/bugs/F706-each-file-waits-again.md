@@ -9,3 +9,5 @@
 **Fix.** The bucket says whether a failure is the object's or its own, and `stage` ends at the first of its own. `release` ends at the first change that has waited for room in vain.
 
 **Test.** `release-stands-still-on-a-full-volume`, `stage-outwaits-s3-for-each-file`.
+
+**A wrong guess.** That didn't make the first trial pass. With a snapshot no change fails: each waits for a merge to refill the reserve, and about 30 files a second are released. So the command goes on, and first says what it waits for.

@@ -40,14 +40,26 @@ pub struct Files {
 
 impl Files {
     pub fn release(self) -> Result<()> {
-        self.run(shoal_fuse::release, "@type=f and @size>0", ["Releasing", "released"])
+        if is_full_with_snapshots(&self.paths[0]).unwrap_or(false) {
+            say(format_args!(
+                "shoal: the volume is full, and what a snapshot holds isn't freed, so releasing may wait long for room; delete a snapshot"
+            ));
+        }
+        self.run(shoal_fuse::release, "@type=f and @size>0", ["Releasing", "released"], None)
     }
 
     pub fn stage(self) -> Result<()> {
-        self.run(shoal_fuse::stage, "@offline", ["Staging", "staged"])
+        self.run(shoal_fuse::stage, "@offline", ["Staging", "staged"], Some(shoal_fuse::stage_file))
     }
 
-    fn run(self, mover: Mover, candidates: &str, [doing, done]: [&str; 2]) -> Result<()> {
+    /// `alone` moves a file whose directory the caller may not open.
+    fn run(
+        self,
+        mover: Mover,
+        candidates: &str,
+        [doing, done]: [&str; 2],
+        alone: Option<fn(&Path) -> io::Result<Moved>>,
+    ) -> Result<()> {
         let wanted = self.query.clone().map(|text| Wanted::query(text).read()).transpose()?;
         let filter = Filter::all(wanted.map(|it| it.filter).into_iter().chain([Filter::parse(candidates)?]));
         // Every path is looked at before any file is moved.
@@ -58,7 +70,10 @@ impl Files {
             if found.is_dir() {
                 dirs.push(given);
             } else if found.is_file() && self.query.is_none() {
-                path.pop();
+                let is_closed = |dir| rustix::fs::access(dir, rustix::fs::Access::READ_OK).is_err();
+                if alone.is_none() || !path.parent().is_some_and(is_closed) {
+                    path.pop();
+                }
                 files.push((path, Ino(found.ino())));
             } else {
                 let wanted = if self.query.is_some() {
@@ -72,7 +87,10 @@ impl Files {
 
         let (bar, mut all, mut left) = (Bar::of_files(doing, None), Moved::default(), 0);
         let mut move_some = |dir: &Path, inos: &[Ino]| {
-            let mut moved = mover(dir, inos).map_err(|error| failure(dir, &error))?;
+            let alone = alone.filter(|_| dir.is_file());
+            let mut moved = alone
+                .map_or_else(|| mover(dir, inos), |alone| alone(dir))
+                .map_err(|error| failure(dir, &error))?;
             for (ino, why) in moved.left.drain(..) {
                 bar.above(|| say(format_args!("shoal: {} was not {done}: {why}", name_of(dir, ino))));
                 left += 1;
@@ -105,6 +123,15 @@ impl Files {
     }
 }
 
+fn is_full_with_snapshots(path: &Path) -> io::Result<bool> {
+    let mut dir = path.canonicalize()?;
+    if !dir.is_dir() {
+        dir.pop();
+    }
+    let status = shoal_fuse::status(&dir)?;
+    Ok(status.free_bytes < status.total_bytes / 100 && !shoal_fuse::snapshots(&dir)?.is_empty())
+}
+
 /// A search for each batch, since moving one may take hours.
 fn matches_after(dir: &Path, filter: &Filter, after: Ino) -> io::Result<Vec<Ino>> {
     let query = Query { paths: false, limit: Some(BATCH as u64), ..Query::new(filter.clone()) };
@@ -113,6 +140,9 @@ fn matches_after(dir: &Path, filter: &Filter, after: Ino) -> io::Result<Vec<Ino>
 }
 
 fn name_of(dir: &Path, ino: Ino) -> String {
+    if dir.is_file() {
+        return dir.display().to_string();
+    }
     let hit = shoal_fuse::paths_of(dir, [ino]).into_iter().flatten().flatten().flatten().next();
     hit.map_or(format!("inode {ino}"), |hit| {
         format!("{}/{}", dir.display(), shoal_format::path_text(&hit.path))

@@ -96,7 +96,7 @@ use tracing::{error, warn};
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
 pub use crate::control::{
     HeldSnapshot, change_quota, changes, counts, du, paths_of, prune, query, query_after, quotas, release,
-    retag, search, stage, status,
+    retag, search, stage, stage_file, status,
 };
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;

@@ -65,6 +65,8 @@ pub enum Error {
     NoSpace,
     #[error("the volume is read-only until a disk is added")]
     ReadOnly,
+    #[error("the mount is read-only")]
+    ReadOnlyMount,
     #[error("another owner has it locked")]
     Locked,
     #[error("the holder of that lock is waiting for one of the caller's")]
@@ -161,7 +163,7 @@ impl Error {
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
-            Error::ReadOnly => libc::EROFS,
+            Error::ReadOnly | Error::ReadOnlyMount => libc::EROFS,
             Error::Snapshot(problem) => match problem {
                 Problem::BadName => libc::EINVAL,
                 Problem::Exists(_) | Problem::DirectoryTaken => libc::EEXIST,

@@ -44,6 +44,13 @@ impl Delay {
     }
 }
 
+pub fn ioctl(file: &impl AsRawFd, command: u32, mut packet: Vec<u8>) -> io::Result<Vec<u8>> {
+    packet.resize(PACKET, 0);
+    // SAFETY: all our commands name an argument of `PACKET` bytes, and `packet` is that long.
+    let failed = unsafe { libc::ioctl(file.as_raw_fd(), command as _, packet.as_mut_ptr()) } < 0;
+    if failed { Err(io::Error::last_os_error()) } else { Ok(packet) }
+}
+
 pub(super) struct Client {
     delay: Delay,
     dir: File,
@@ -76,14 +83,7 @@ impl Client {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
         }
         let asked = [&[IN_PROTOCOL][..], &self.protocol.to_le_bytes(), &ask].concat();
-        asked.chunks(PACKET - 2).try_for_each(|piece| self.ioctl(SEND, wrap(piece)).map(drop))
-    }
-
-    fn ioctl(&self, command: u32, mut packet: Vec<u8>) -> io::Result<Vec<u8>> {
-        packet.resize(PACKET, 0);
-        // SAFETY: both commands name an argument of `PACKET` bytes, and `packet` is that long.
-        let failed = unsafe { libc::ioctl(self.dir.as_raw_fd(), command as _, packet.as_mut_ptr()) } < 0;
-        if failed { Err(io::Error::last_os_error()) } else { Ok(packet) }
+        asked.chunks(PACKET - 2).try_for_each(|piece| ioctl(&self.dir, SEND, wrap(piece)).map(drop))
     }
 
     /// All that it is told, up to the end or the first failure.
@@ -142,7 +142,7 @@ impl Read for Client {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.unread.is_empty() {
             self.unread =
-                Bytes::copy_from_slice(contents(&self.ioctl(RECEIVE, Vec::new())?).unwrap_or_default());
+                Bytes::copy_from_slice(contents(&ioctl(&self.dir, RECEIVE, Vec::new())?).unwrap_or_default());
         }
         (&mut self.unread).reader().read(buffer)
     }

@@ -1,14 +1,16 @@
 //! Releasing, staging and pruning through a mount. Both ends are here.
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use shoal_format::Ino;
+use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Moved, Node, Pruned};
 
-use super::client::outcome;
-use super::{Ask, MAX_PATHS, Told};
+use super::client::{explain_refusal, ioctl, outcome};
+use super::conversation::Device;
+use super::{Ask, MAX_PATHS, PACKET, Told};
 use crate::owners::Asker;
 use crate::snapshots::is_in_snapshots;
 
@@ -20,13 +22,12 @@ pub(super) enum Request {
 }
 
 impl Request {
-    pub fn check(&self, asker: Asker, top: Ino) -> Result<(), Error> {
+    pub fn check(&self, top: Ino) -> Result<(), Error> {
         match self {
             _ if is_in_snapshots(top) => Err(Error::Invalid("give a path outside `.snapshots`")),
             Self::Release(inos) | Self::Stage(inos) if inos.len() > MAX_PATHS => {
                 Err(Error::Invalid("too many inodes"))
             }
-            Self::Release(_) | Self::Prune if !asker.administers() => Err(Error::NotAdministrator),
             _ => Ok(()),
         }
     }
@@ -45,6 +46,29 @@ impl Request {
                 node.stage(&found, &caller).await.map(Told::Moved)
             }
         }
+    }
+}
+
+/// Stages the file on which it is made, for a caller who may not open that file's directory. It gives a [`Told`].
+pub const STAGE_FILE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe3) as u32;
+
+pub async fn answer_for_file(node: &Node, asker: Asker, (device, ino): (Device, Ino)) -> Vec<u8> {
+    let staging = async {
+        let request = Request::Stage(vec![ino]);
+        request.check(ino)?;
+        Ask::Cold(request).needs().check(node, asker, device).await?;
+        node.stage(&[ino], &asker.caller()?).await
+    };
+    codec::encode(&staging.await.map_or_else(Told::failed, Told::Moved))
+}
+
+/// As [`stage`], for one file that the caller may read.
+pub fn stage_file(path: &Path) -> io::Result<Moved> {
+    let packet = ioctl(&File::open(path)?, STAGE_FILE, Vec::new()).map_err(explain_refusal)?;
+    match codec::decode_front(&packet, "answer from the mount").map_err(io::Error::other)?.0 {
+        Told::Moved(moved) => Ok(moved),
+        Told::Failed { message, .. } => Err(io::Error::other(message)),
+        _ => Err(io::Error::other("the mount gave no answer")),
     }
 }
 

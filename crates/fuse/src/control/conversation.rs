@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::filter::Column;
-use shoal_format::quota::{self, Subject};
+use shoal_format::quota::Subject;
 use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::status::Status;
 use shoal_format::{Ino, codec};
@@ -58,7 +58,7 @@ impl Slow {
 
 /// The bytes of an answer, and whether nothing will follow them.
 fn frame(protocol: u32, told: Result<Told, Error>) -> (Bytes, bool) {
-    let told = told.unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
+    let told = told.unwrap_or_else(Told::failed);
     match (speaking(protocol, || frame_onto(&told, Vec::new())), told) {
         (bytes, Told::Complete | Told::Status(_) | Told::Failed { .. }) => (bytes.into(), true),
         (bytes, _) => (bytes.into(), false),
@@ -210,6 +210,7 @@ impl Conversation {
         (device, top): (Device, Ino),
         ask: Ask,
     ) -> Result<(), Error> {
+        ask.needs().check(node, asker, device).await?;
         let seat = self.seat.clone().expect("it is taken before any exchange");
         let caller = caller(node, asker, (device, top), seat);
         let needs_commits =
@@ -220,7 +221,6 @@ impl Conversation {
                 let status = Status { damaged_paths: Vec::new(), ..node.status().await? };
                 self.unsent = frame(self.protocol, Ok(Told::Status(status.into()))).0
             }
-            Ask::Hold if !asker.administers() => return Err(Error::NotAdministrator),
             Ask::Hold if Prefix::split(top).1 != top => {
                 return Err(Error::Invalid("give a directory outside `.snapshots`"));
             }
@@ -262,7 +262,6 @@ impl Conversation {
                     stream::once(listing),
                 ));
             }
-            Ask::ChangeQuota(..) if !asker.administers() => return Err(quota::Problem::NotRoot.into()),
             Ask::ChangeQuota(user, change) => {
                 let (own, subject) =
                     (node.clone(), user.map_or(Subject::Tree(split_top(top)?.1), Subject::User));
@@ -271,7 +270,7 @@ impl Conversation {
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(changing)));
             }
             Ask::Cold(request) => {
-                request.check(asker, top)?;
+                request.check(top)?;
                 let work = request.answer(node.clone(), top, caller.await?).boxed();
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
             }

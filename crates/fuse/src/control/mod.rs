@@ -13,6 +13,7 @@ pub(crate) mod confines;
 mod conversation;
 mod covers;
 mod hold;
+mod needs;
 mod seats;
 mod witness;
 
@@ -30,9 +31,10 @@ pub(crate) use self::client::explain_refusal;
 pub use self::client::{
     change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
 };
-pub use self::cold::{prune, release, stage};
+pub use self::cold::{STAGE_FILE, answer_for_file, prune, release, stage, stage_file};
 pub use self::conversation::Conversation;
 pub use self::hold::HeldSnapshot;
+pub use self::needs::Needs;
 pub use self::seats::Seats;
 
 /// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
@@ -112,6 +114,10 @@ enum Told {
 }
 
 impl Told {
+    fn failed(error: shoal_node::Error) -> Self {
+        Self::Failed { errno: error.errno(), message: error.to_string() }
+    }
+
     fn hits(hits: Vec<Hit>) -> Self {
         if hits.first().is_some_and(|hit| !hit.cells.is_empty()) {
             return Self::Rows(hits.into_iter().map(|hit| (hit.ino, hit.path.into(), hit.cells)).collect());

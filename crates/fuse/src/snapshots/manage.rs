@@ -10,6 +10,7 @@ use shoal_format::snapshot::{Problem, Summary, check_name};
 use shoal_format::{SnapshotId, codec};
 use shoal_node::{Error, Node, Result};
 
+use crate::control::Needs;
 use crate::owners::Asker;
 
 /// The argument starts with an encoded [`Ask`], and then with an [`Answer`].
@@ -28,15 +29,23 @@ enum Ask {
 /// An error is its number and its text.
 type Answer = Result<Vec<Summary>, (i32, String)>;
 
-pub async fn answer(node: &Node, asker: Asker, packet: &[u8]) -> Result<Vec<u8>> {
+pub async fn answer(node: &Node, asker: Asker, device: Option<(u32, u32)>, packet: &[u8]) -> Result<Vec<u8>> {
     let (ask, _) =
         codec::decode_front(packet, "request").map_err(|_| Error::Invalid("a malformed request"))?;
+    let needs = match ask {
+        Ask::List { .. } => Needs { root: None, writable_mount: false },
+        Ask::Create(_) | Ask::Delete(_) => {
+            Needs { root: Some(Problem::NotRoot.into()), writable_mount: true }
+        }
+    };
+    if let Err(refusal) = needs.check(node, asker, device).await {
+        return Ok(codec::encode::<Answer>(&Err(failure(refusal))));
+    }
     let outcome = match ask {
         Ask::List { after } => node
             .snapshots()
             .await
             .map(|all| all.into_iter().filter(|snapshot| snapshot.id > after).take(LISTED_AT_ONCE).collect()),
-        _ if !asker.administers() => Err(Problem::NotRoot.into()),
         Ask::Create(name) => node.try_create_snapshot(&name).await.map(|()| Vec::new()),
         Ask::Delete(name) => node.delete_snapshot(&name).await.map(|()| Vec::new()),
     };

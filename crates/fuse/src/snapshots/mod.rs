@@ -54,13 +54,25 @@ impl Located {
     }
 }
 
+fn kept_for(ino: Ino) -> Duration {
+    if ino == DIRECTORY { Duration::ZERO } else { *KEPT_FOR }
+}
+
+/// Its times are now, as a busy directory's are. An NFS client keeps a listing for as long as they stay the same.
 fn attr_of_directory() -> FileAttr {
-    FileAttr { kind: fuser::FileType::Directory, perm: 0o555, ..convert::unknown_file(DIRECTORY) }
+    let [mtime, ctime] = [std::time::SystemTime::now(); 2];
+    FileAttr {
+        mtime,
+        ctime,
+        kind: fuser::FileType::Directory,
+        perm: 0o555,
+        ..convert::unknown_file(DIRECTORY)
+    }
 }
 
 /// Answers a lookup of `.snapshots` that has found no file. None can be given that name.
 pub fn send_directory(reply: ReplyEntry) {
-    reply.entry(KEPT_FOR, &attr_of_directory(), Generation(0));
+    reply.entry_with_ttls(&Duration::ZERO, KEPT_FOR, &attr_of_directory(), Generation(0));
 }
 
 /// For a search from `top`: what its hits' numbers get, and that directory's own number.

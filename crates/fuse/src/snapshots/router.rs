@@ -11,7 +11,7 @@ use futures::FutureExt;
 use shoal_env::Lane;
 use shoal_format::Ino;
 
-use super::{DIRECTORY, KEPT_FOR, Located, Snapshots, manage, numbers};
+use super::{DIRECTORY, Located, Snapshots, kept_for, manage, numbers};
 use crate::convert::{self, ino};
 use crate::killed::unless_killed;
 use crate::mounted::{FOR_RUNNING, send_parts, send_xattr};
@@ -116,7 +116,11 @@ impl Filesystem for Router {
     ) {
         if command == manage::COMMAND {
             let (asker, packet) = (Asker::of(request), packet.to_vec());
-            answer!(self, request, reply, |fs| manage::answer(&fs.mounted.node, asker, &packet).await,
+            answer!(self, request, reply, |fs| manage::answer(&fs.mounted.node, asker, fs.mounted.device(), &packet).await,
+                |packet| reply.ioctl(0, &packet));
+        } else if command == control::STAGE_FILE {
+            let asker = Asker::of(request);
+            answer!(self, request, reply, |fs| Ok(control::answer_for_file(&fs.mounted.node, asker, (fs.mounted.device(), ino(top))).await),
                 |packet| reply.ioctl(0, &packet));
         } else if is_ours(top) {
             self.control(request, ino(top), handle, command, packet.to_vec(), reply);
@@ -136,11 +140,11 @@ impl Filesystem for Router {
             }
             let (asker, name) = (Asker::of(request), name.as_bytes().to_vec());
             answer!(self, request, reply, |fs| fs.lookup(asker, ino(dir), &name).await,
-                |(attr, generation)| reply.entry_with_ttls(KEPT_FOR, &Default::default(), &attr, generation))
+                |(attr, generation)| reply.entry_with_ttls(&kept_for(ino(attr.ino)), &Default::default(), &attr, generation))
         };
         forget(file: INodeNo, count: u64) [file] => self.snapshots.in_use.forget(ino(file), count);
         getattr(file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) [file] =>
-            answer!(self, request, reply, |fs| fs.attr(ino(file)).await, |attr| reply.attr(KEPT_FOR, &attr));
+            answer!(self, request, reply, |fs| fs.attr(ino(file)).await, |attr| reply.attr(&kept_for(ino(file)), &attr));
         readlink(file: INodeNo, reply: ReplyData) [file] => answer!(self, request, reply, |fs| {
             let Located { view, ino, .. } = fs.locate(ino(file)).await?;
             view.read_link(ino).await
