@@ -8,7 +8,7 @@ from typing_extensions import Self
 from ._values import Tags
 from ._volume import AnyPath
 
-__all__ = ["Changes", "Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "backup", "change_quota", "check", "create_snapshot", "delete_snapshot", "du", "import_tags", "move_data", "order", "quotas", "snapshots", "tag_name", "xattrs"]
+__all__ = ["Changes", "Conveyor", "Index", "Library", "LAST_SYNC", "PIECE", "QueryError", "Search", "__version__", "backup", "change_quota", "check", "create_snapshot", "delete_snapshot", "du", "import_tags", "move_data", "order", "quotas", "snapshots", "tag_name", "xattrs"]
 
 _P = TypeVar("_P", covariant=True)
 

@@ -88,6 +88,7 @@ def by_query(a, b):
 def every_reader(a, b):
     contents = put(a / "f", noise(MIB + 5) + bytes(MIB) + noise(77))
     for path in (a / "f", b / "f"):
+        ask("stage", path)
         with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
             assert ask("release", a / "f")["files"] == 1
             assert os.pread(file.fileno(), 3 * MIB, 1) == contents[1:] and mapped[:] == contents
