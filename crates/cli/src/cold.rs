@@ -129,7 +129,7 @@ fn is_full_with_snapshots(path: &Path) -> io::Result<bool> {
         dir.pop();
     }
     let status = shoal_fuse::status(&dir)?;
-    Ok(status.free_bytes < status.total_bytes / 100 && !shoal_fuse::snapshots(&dir)?.is_empty())
+    Ok(status.free_bytes < status.total_bytes / 20 && !shoal_fuse::snapshots(&dir)?.is_empty())
 }
 
 /// A search for each batch, since moving one may take hours.
