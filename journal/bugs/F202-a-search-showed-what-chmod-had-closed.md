@@ -9,3 +9,5 @@
 **Tests.** The trial `search-shows-what-chmod-has-closed`; `sim/order.rs`.
 
 **The cost.** A commit for each such call, so `chmod -R o-r` takes one for each file.
+
+**Still open.** An independent test found two more ways: `fchmod` of a new file that is still open under `shoal run` (`search-shows-what-a-ring-has-closed`), and a move up into an ancestor that can't be listed (`search-shows-a-file-moved-up-out-of-sight`).

@@ -9,3 +9,5 @@
 **Tests.** The trial `backup-ends-a-paused-mount`. The scenario in `sim/snapshots.rs` that demanded the fence now demands the wait, no loss, and that no writer is held up.
 
 **The cost.** A snapshot can take up to `absence_timeout`, where it took a lease.
+
+**Still open.** An independent test found that a snapshot still ends a paused node which had made a file in the root directory (`snapshot-ends-a-paused-writer-of-the-root`).
