@@ -205,7 +205,7 @@ impl Parser<'_> {
                 let has_bound = (&low, &high) != (&Unbounded, &Unbounded);
                 let values = attribute.between(&low, &high).filter(|_| has_bound).ok_or(misused)?;
                 let spelling = match &low {
-                    _ if values.is_empty() => {
+                    _ if values.is_empty() && low != high => {
                         return Err(self.since(from, "this range runs backwards; swap its ends"));
                     }
                     Included(word) if low == high => format!("={}", Word(word)),

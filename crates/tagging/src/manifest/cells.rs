@@ -2,6 +2,7 @@
 //! `1234.5` and `2024-03-01`. What has one meaning is converted, and what could have two is refused.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
@@ -46,11 +47,12 @@ pattern!(
 pub struct Values {
     cells: Cells,
     has_semicolons: bool,
-    /// The first number that had a decimal comma, and the first such as `1.234`, whose point may group thousands, with its row.
+    /// The first number that had a decimal comma.
     with_comma: Option<String>,
-    with_doubtful_point: Option<(String, u64)>,
-    /// Some number's point can only be a decimal point.
-    has_decimal_point: bool,
+    /// By column, the first number such as `1.234`, whose point may group thousands, with its row.
+    with_doubtful_point: BTreeMap<usize, (String, u64)>,
+    /// The columns in which some number's point can only be a decimal point.
+    with_decimal_point: BTreeSet<usize>,
 }
 
 impl Values {
@@ -59,12 +61,12 @@ impl Values {
             cells,
             has_semicolons: separator == b';',
             with_comma: None,
-            with_doubtful_point: None,
-            has_decimal_point: false,
+            with_doubtful_point: BTreeMap::new(),
+            with_decimal_point: BTreeSet::new(),
         }
     }
 
-    pub fn of<'a>(&mut self, cell: &'a [u8], row: u64) -> Result<Cow<'a, [u8]>, String> {
+    pub fn of<'a>(&mut self, cell: &'a [u8], row: u64, column: usize) -> Result<Cow<'a, [u8]>, String> {
         if self.cells == Cells::Verbatim {
             return Ok(cell.into());
         }
@@ -78,7 +80,7 @@ impl Values {
         }
         let converted =
             if text.starts_with(|first: char| first.is_ascii_digit() || "+-\u{2212}".contains(first)) {
-                self.convert(text, row)?
+                self.convert(text, row, column)?
             } else {
                 None
             };
@@ -88,36 +90,36 @@ impl Values {
 
     /// At the manifest's end. Semicolons mostly come from locales in which a point groups thousands.
     pub fn conclude(&self) -> crate::Result<()> {
-        let doubt =
-            self.with_doubtful_point.as_ref().filter(|_| self.has_semicolons && !self.has_decimal_point);
-        let Some((point, row)) = doubt else { return Ok(()) };
+        let mut doubts = self.with_doubtful_point.iter().filter(|_| self.has_semicolons);
+        let doubt = doubts.find(|(column, _)| !self.with_decimal_point.contains(column));
+        let Some((_, (point, row))) = doubt else { return Ok(()) };
         let why = format!("the point in `{point}` could be a decimal point or not; {ADVICE}");
         Err(crate::Error::Row { row: *row, why })
     }
 
-    fn convert(&mut self, text: &str, row: u64) -> Result<Option<String>, String> {
+    fn convert(&mut self, text: &str, row: u64, column: usize) -> Result<Option<String>, String> {
         // Most numbers can be read in only one way, and need no pattern.
         if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
-            self.has_decimal_point |= text.contains('.');
+            self.with_decimal_point.extend(text.contains('.').then_some(column));
             return Ok(None);
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
         if !text.is_ascii() {
             let plain = text.replace('\u{2212}', "-").replace(['\u{a0}', '\u{202f}'], "");
             let is_number = WITH_COMMA.is_match(&plain) || WITH_POINT.is_match(&plain);
-            return Ok(if is_number { self.convert(&plain, row)?.or(Some(plain)) } else { None });
+            return Ok(if is_number { self.convert(&plain, row, column)?.or(Some(plain)) } else { None });
         }
         let as_comma = WITH_COMMA.is_match(text).then(|| text.replace('.', "").replace(',', "."));
         let as_point = WITH_POINT.is_match(text).then(|| text.replace(',', ""));
         let converted = match (self.cells, as_comma, as_point) {
             (Cells::DecimalComma, number, _) | (Cells::DecimalPoint, _, number) => return Ok(number),
             (_, Some(_), _) if !text.contains(',') && text.parse::<std::net::Ipv4Addr>().is_err() => {
-                self.with_doubtful_point.get_or_insert_with(|| (text.into(), row));
+                self.with_doubtful_point.entry(column).or_insert_with(|| (text.into(), row));
                 None
             }
             (_, None, None) => None,
             (_, _, as_point) if !text.contains(',') => {
-                self.has_decimal_point |= as_point.is_some();
+                self.with_decimal_point.extend(as_point.map(|_| column));
                 None
             }
             (_, Some(number), _) if self.has_semicolons => {
@@ -126,7 +128,7 @@ impl Values {
             }
             _ => return Err(format!("the comma in `{text}` could be a decimal comma or not; {ADVICE}")),
         };
-        match (&self.with_comma, &self.with_doubtful_point) {
+        match (&self.with_comma, self.with_doubtful_point.values().next()) {
             (Some(comma), Some((point, _))) => Err(format!(
                 "beside `{comma}`, the point in `{point}` could be a decimal point or not; {ADVICE}"
             )),

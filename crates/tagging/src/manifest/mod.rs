@@ -75,7 +75,7 @@ impl<R: Read> Manifest<R> {
             )));
         }
         let mut row = Row { number, path: Vec::new(), retag: Retag::default() };
-        for (column, cell) in self.columns.iter().zip(record) {
+        for (place, (column, cell)) in self.columns.iter().zip(record).enumerate() {
             match column {
                 Column::Path => row.path = unescape(cell, Field::Name).0.into(),
                 Column::Key(key) => {
@@ -84,7 +84,7 @@ impl<R: Read> Manifest<R> {
                     let value = if is_escaped {
                         cell[..].into()
                     } else {
-                        self.values.of(&cell, number).map_err(bad)?
+                        self.values.of(&cell, number, place).map_err(bad)?
                     };
                     if !value.is_empty() {
                         row.retag

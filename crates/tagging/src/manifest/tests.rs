@@ -83,6 +83,6 @@ fn options_settle_what_is_in_doubt_and_text_stays_text() {
     }
     assert_eq!(read("path;a\nf;1\u{a0}234,5".as_bytes(), Cells::BySeparator).unwrap(), "f a=1234.5|");
     let plain =
-        read(&b"path;a;b;c;d;e\nf;007;10.100.200.100;2024-03-01;1.250;0.125\n"[..], Cells::BySeparator);
-    assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250 e=0.125|");
+        read(&b"path;a;b;c;d\nf;007;10.100.200.100;2024-03-01;1.250\ng;;;;0.125\n"[..], Cells::BySeparator);
+    assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250|g d=0.125|");
 }
