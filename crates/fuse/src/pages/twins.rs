@@ -148,7 +148,8 @@ fn failure(error: io::Error) -> Error {
 impl Twins {
     /// Comes before any file is opened. Without it no file has a twin.
     pub fn start(&self, hidden: Hidden) {
-        self.hidden.get_or_init(|| hidden.into());
+        let first = self.hidden.get_or_init(|| hidden.into()).make_twin();
+        self.table.lock().idle.extend(first);
     }
 
     pub fn hidden(&self) -> Option<&Arc<Hidden>> {
