@@ -6,7 +6,7 @@
 
 **Cause.** A writer asks the nodes that have the file open, and one without a lease counted as saying no.
 
-**Fix.** The node lists its running programs for its warden, which names them to the leader before it says that the kernel's cache is empty. The leader answers for that node (`server/members/wardens.rs`).
+**Fix.** The node lists its running programs for its warden, which names them to the leader before it says that the kernel's cache is empty. The leader waits for that word, without which the trial still failed 2 runs of 4, and answers for that node (`server/members/wardens.rs`).
 A machine that is cut off is still unheard. To mend that, the journal would have to record each running program.
 
 **Test.** The trial `running-program-is-overwritten`.

@@ -166,8 +166,10 @@ impl Posted {
                 roster.send(holder, &ToNode::Notice(self.ticket, self.notice.in_protocol(protocol)));
             }
             let lingers = || {
-                matches!(self.notice, Notice::Size(_) | Notice::Lost)
-                    && self.members.wardens.lingers(*who, seat)
+                matches!(
+                    self.notice,
+                    Notice::Size(_) | Notice::Lost | Notice::Wanted(Use::Writing | Use::Mapping)
+                ) && self.members.wardens.lingers(*who, seat)
                     && !self.members.has_evicted(*who)
             };
             let mut is_lapsed = is_past(|lease| lease) && !lingers();
