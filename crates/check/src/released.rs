@@ -51,7 +51,7 @@ impl Released {
                         format!("the object {name} is left only as a deleted version; stage the file"),
                     )
                 }
-                Err(Unread::NoBucket(why)) => {
+                Err(Unread::NoBucket(why) | Unread::Denied(why)) => {
                     subject.unread_bucket.get_or_init(|| why);
                     continue;
                 }

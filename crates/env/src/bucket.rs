@@ -11,14 +11,18 @@ use futures::stream::BoxStream;
 pub enum Unread {
     /// There is no such object.
     Missing(String),
-    /// It is too short, or the bucket won't give it. Others may still be read.
+    /// It is too short, or damaged.
     Refused(String),
+    /// The bucket won't give it. Others may still be read.
+    Denied(String),
     /// Any other request would fail too.
     NoBucket(String),
 }
 
 impl From<Unread> for String {
-    fn from((Unread::Missing(why) | Unread::Refused(why) | Unread::NoBucket(why)): Unread) -> Self {
+    fn from(
+        (Unread::Missing(why) | Unread::Refused(why) | Unread::Denied(why) | Unread::NoBucket(why)): Unread,
+    ) -> Self {
         why
     }
 }

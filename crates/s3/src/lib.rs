@@ -199,9 +199,9 @@ impl S3 {
             _ if BAD_KEYS.contains(&code) || matches!(error, Unauthenticated { .. }) => {
                 Unread::NoBucket(format!("S3 refuses the keys in {file} ({code})"))
             }
-            PermissionDenied { path, .. } => Unread::Refused(
-                format!("S3 refuses a request for {path}: {code} {message}").trim_end().into(),
-            ),
+            PermissionDenied { path, .. } => {
+                Unread::Denied(format!("S3 refuses a request for {path}: {code} {message}").trim_end().into())
+            }
             _ if code == "InvalidRange" => Unread::Refused(format!("an object has been cut short: {text}")),
             _ => Unread::NoBucket(format!("S3 fails: {text}")),
         }

@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::io::{self, PipeReader};
-use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -42,13 +41,11 @@ impl Remounts {
     pub fn watch(self, program: &Program, stop: PipeReader) {
         loop {
             let mut events = [PollFd::new(&self.table, PollFlags::PRI), PollFd::new(&stop, PollFlags::IN)];
-            let is_quiet = poll(&mut events, Some(&RECHECK)) == Ok(0);
+            let _ = poll(&mut events, Some(&RECHECK));
             if !events[1].revents().is_empty() {
                 return;
             }
-            if is_quiet && program.shared().deadline.load(Relaxed) == 0 {
-                continue;
-            }
+            // Even with no lease, since the answer decides on its next permit.
             look(program);
         }
     }

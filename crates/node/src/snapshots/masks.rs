@@ -121,7 +121,14 @@ impl Confines {
         };
         let mut masks = Masks { root, ways: Vec::new(), covered: Vec::new(), in_doubt: BTreeSet::new() };
         for path in self.masks.as_ref().ok_or(TOO_MANY)? {
-            let (dirs, last) = follow(live, root, path).await?;
+            let (dirs, last) = match follow(live, root, path).await {
+                // Damage to the live volume must not close a sound snapshot. The mask then goes by its path and its name.
+                Err(Error::Disk(_)) => {
+                    masks.in_doubt.extend(path.file_name().map(|name| name.as_bytes().to_vec()));
+                    (vec![root], None)
+                }
+                followed => followed?,
+            };
             let can_move = path.iter().count() > 1 && !path.starts_with(DIRECTORY);
             if can_move && (last.is_none() || may_have_moved(live, &dirs[1..]).await?) {
                 masks.in_doubt.extend(path.file_name().map(|name| name.as_bytes().to_vec()));

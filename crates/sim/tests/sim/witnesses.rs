@@ -226,10 +226,10 @@ async fn wander(it: &Estate, tally: &[Cell<u64>; 3]) {
         let moment = SECOND.mul_f64(random.random::<f64>().powi(4));
         let start_all = |copy| SERVERS.iter().for_each(|server| it.start_server(*server, store, copy));
         match (random.random_range(0..16), rewound) {
-            (0, _) => it.start_store(store, disk),
+            (0, _) => it.start_store_for(store, disk, copy),
             (1, _) => it.start_server(server, store, copy),
             (2 | 3, _) => {
-                it.start_store(store, disk);
+                it.start_store_for(store, disk, copy);
                 start_all(copy);
             }
             (4 | 5, _) => it.copy(random.random_range(0..DISKS), disk),
