@@ -592,3 +592,148 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H255 again: Python aborted at its exit, in a call that PyO3 made](bugs/H255-any-call-of-the-c-api.md)
 - [A line that outlives `exec`](bugs/a-line-that-outlives-exec.md)
 - [H663: `shoal up --claim restore` stood still once](bugs/H663-a-claim-that-stood-still.md)
+
+## Release 0.3.0
+
+- [A mount of its own for NFS](decisions/a-mount-for-nfs.md)
+- [A backup moves on, and remembers its exceptions](decisions/backups-with-exceptions.md)
+- [Commits in the order of the calls](decisions/commits-in-the-order-of-calls.md)
+- [Backup, in release 0.2.0](measurements/backup-0.2.0.md)
+
+F is a bug that an independent test or a review found in 0.2.0 or since, and U one that began as a suspicion.
+
+- [D1: a paused mount lost its synced files that had no name](bugs/D1-unnamed-file-lost-in-a-pause.md)
+- [D3: a paused node's running program was overwritten](bugs/D3-running-program-overwritten.md)
+- [D21: `prune` on an old copy broke the original](bugs/D21-prune-on-an-old-copy.md)
+- [D30 to D35: limits that are losses, wrong answers or errors (open)](bugs/D30-D35-limits-that-are-bugs.md)
+- [F101: a page of one file turned up in another](bugs/F101-a-page-of-another-file.md)
+- [F102: a symbolic link led to a directory's former parent](bugs/F102-link-to-a-former-parent.md)
+- [F103: two processes held one exclusive lock](bugs/F103-two-holders-of-one-lock.md)
+- [F104: a crash tore a write to a mapped file](bugs/F104-torn-write-to-mapped-pages.md)
+- [F105: a node whose mount had ended kept its locks](bugs/F105-ended-mount-keeps-its-locks.md)
+- [F106: `lseek` gave a size above 2⁶²](bugs/F106-seek-gives-an-endless-size.md)
+- [F107: a write that gave `EDQUOT` had changed a mapped file](bugs/F107-refused-write-changed-the-file.md)
+- [F108: `chattr +i` was lost after `syncfs`](bugs/F108-immutable-flag-unsaved.md)
+- [F109: an earlier sync took the error of a lost read](bugs/F109-sync-after-a-failed-rescue.md)
+- [F111: two nodes won one rename, on mounts that had been moved](bugs/F111-rename-wins-twice.md)
+- [F113: a job with 32 MiB of memory was killed for storing to a mapping](bugs/F113-job-killed-for-its-stores.md)
+- [F114: a stranger's write left a set-group-ID bit](bugs/F114-write-leaves-set-group-id.md)
+- [F115: an unseen caller's unlock was refused](bugs/F115-unseen-unlock-refused.md)
+- [F117: `rsync` lifts a user's seal](bugs/F117-rsync-lifts-a-users-seal.md)
+- [F118: a limit on processes ended a mount, or left stale answers](bugs/F118-limit-on-processes.md)
+- [F119: a store that couldn't be written back was lost without a word](bugs/F119-failed-write-back-unreported.md)
+- [F120: a passing read error ended a mount](bugs/F120-failed-read-ends-a-mount.md)
+- [F121: a failed read loses a notice](bugs/F121-failed-read-loses-a-notice.md)
+- [F201: a search saw two nodes' moves out of order](bugs/F201-a-search-saw-moves-out-of-order.md)
+- [F202: a search showed what `chmod` had closed](bugs/F202-a-search-showed-what-chmod-had-closed.md)
+- [F203: `@mtime` missed a busy directory](bugs/F203-a-search-missed-a-busy-directory.md)
+- [F204: `shoal paths` believed a deposed leader](bugs/F204-paths-from-a-deposed-leader.md)
+- [F205: `du` and `changes` ignored a timeout](bugs/F205-totals-ignored-a-timeout.md)
+- [F206: quotas were wrong while a store was down](bugs/F206-quotas-during-a-store-outage.md)
+- [F207: standbys deposed one another without end](bugs/F207-election-on-slow-disks.md)
+- [F209: a one-way cut from a lock server held others up](bugs/F209-mute-connection-to-a-lock-server.md)
+- [F211: a search misses files in a user namespace](bugs/F211-search-in-a-user-namespace.md)
+- [F212: the backlog stops reads beside a mapping](bugs/F212-backlog-stops-reads.md)
+- [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
+- [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
+- [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)
+- [F304: a repair ended the mount of a paused node](bugs/F304-a-repair-ends-a-paused-mount.md)
+- [F306: a node that was back was closed while the disk stalled](bugs/F306-returned-node-closed-in-a-stall.md)
+- [F307: a store's restart ended a paused node](bugs/F307-store-restart-moves-the-locks.md)
+- [F309: a pause ended a mount that had 14 MiB of dirty pages](bugs/F309-pause-with-dirty-pages.md)
+- [F401: a paused node missed a repair, and stopped merging for good](bugs/F401-a-paused-node-misses-a-repair.md)
+- [F402: a snapshot kept damage that had passed](bugs/F402-a-snapshot-keeps-passing-damage.md)
+- [F403: a repair failed after it had let go of the blocks](bugs/F403-a-repair-fails-too-late.md)
+- [F404: `changes` left out a change that was given up](bugs/F404-a-give-up-hides-a-change.md)
+- [F405: a file left the list of damage too soon](bugs/F405-a-second-bad-sector.md)
+- [F406: a snapshot wasn't of one moment](bugs/F406-a-snapshot-was-not-of-one-moment.md)
+- [F407: a removed set-user-ID program still gave root](bugs/F407-set-id-programs-in-snapshots.md)
+- [F408: a container read a masked directory through `.snapshots`](bugs/F408-snapshots-ignore-masks.md)
+- [F409: `changes` showed a container names that it had never had](bugs/F409-changes-from-outside-a-container.md)
+- [F410: wrong answers beside a mask](bugs/F410-wrong-answers-beside-a-mask.md)
+- [F411: rot in a kept run stopped every repair](bugs/F411-a-bad-kept-run.md)
+- [F412: a repair left symbolic links with no target](bugs/F412-a-link-with-no-target.md)
+- [F413: new snapshots gave `ESTALE`](bugs/F413-a-new-snapshot-is-stale.md)
+- [F414: temporary snapshots had no shares](bugs/F414-temporary-snapshots-had-no-shares.md)
+- [F415: any user could swell a mount](bugs/F415-a-user-swells-a-mount.md)
+- [F416: an ended follower held space after a failover](bugs/F416-an-ended-follower-held-space.md)
+- [F417: a follower missed a store to a mapping](bugs/F417-a-follower-missed-a-mapped-store.md)
+- [F418: a spent quota or a full volume stopped a repair too late](bugs/F418-a-full-volume-stops-a-repair.md)
+- [F419: a repair's list named the wrong `lost+found`](bugs/F419-the-wrong-lost-and-found.md)
+- [F501: an interrupted backup had neither version of a file](bugs/F501-backup-with-neither-version.md)
+- [F502: a backup of a drill's copy emptied the true backup](bugs/F502-drill-empties-the-backup.md)
+- [F503: a plain backup removed a foreign file](bugs/F503-plain-backup-removes-a-foreign-file.md)
+- [F504: a backup onto FUSE wasn't on the disk](bugs/F504-backup-onto-fuse.md)
+- [F505: a destination that folds names dropped a file](bugs/F505-backup-onto-folded-names.md)
+- [F506: a backup onto XFS revived an ACL, or failed](bugs/F506-acls-onto-xfs.md)
+- [F507: the copy was more open than its source](bugs/F507-backup-more-open-than-its-source.md)
+- [F508: a backup called a different copy equal](bugs/F508-backup-calls-it-equal.md)
+- [F509: any user could stop all later backups](bugs/F509-one-file-stops-every-backup.md)
+- [F510: backups failed after a repair, or removed what it had taken](bugs/F510-backups-after-a-repair.md)
+- [F511: backups stayed stuck](bugs/F511-backups-that-stay-stuck.md)
+- [F512: a deep tree made a backup take gigabytes](bugs/F512-deep-tree-swells-a-backup.md)
+- [F513: two backups ran at once onto a Shoal volume](bugs/F513-two-backups-onto-shoal.md)
+- [F514: holes in the mended backup](bugs/F514-holes-in-the-new-backup.md)
+- [F601: swapping an added disk at the same address ended every server](bugs/F601-a-new-disk-at-a-removed-disks-address.md)
+- [F602: the volume synced to a store that was started with `--copy`](bugs/F602-the-volume-wrote-to-a-declared-copy.md)
+- [F603: a moved volume went on writing to the former added image](bugs/F603-a-moved-volume-wrote-to-the-former-image.md)
+- [F604: `claim restore --copy drill` closed the running volume](bugs/F604-restoring-a-copy-closed-the-original.md)
+- [F605: a drill through a linked parent or a bind mount deleted the original's files](bugs/F605-a-drill-on-the-original-itself.md)
+- [F606: a replaced or abandoned disk opened again by itself](bugs/F606-a-replaced-disk-opened-again.md)
+- [F607: a claim on disks of two moments said "open"](bugs/F607-a-claim-on-disks-of-two-moments.md)
+- [F608: a volume that filled during a removal couldn't delete](bugs/F608-a-volume-that-filled-during-a-removal.md)
+- [F609: a restore revived revoked keys](bugs/F609-a-restore-revived-revoked-keys.md)
+- [F610: on Ceph a revoked server took the lead, and a revoked mount hung](bugs/F610-revoking-on-ceph.md)
+- [F611: a store that missed a revocation admitted the key until a server led](bugs/F611-a-returning-store-admitted-a-revoked-key.md)
+- [F612: once the added disk was removed, no backup could be claimed](bugs/F612-a-removed-disk-was-still-needed.md)
+- [F613: running `remove-disk` again changed its order](bugs/F613-watching-a-removal-changed-it.md)
+- [F614: a removal and a compaction waited without a reason](bugs/F614-jobs-that-waited-without-a-reason.md)
+- [F615: an upgrade skipped a scheduled snapshot, and made untouched files `modified`](bugs/F615-an-upgrade-and-snapshots.md)
+- [F616: promoting a copy blamed the server, and `disks` listed nothing with a store down](bugs/F616-advice-that-blamed-the-wrong-process.md)
+- [F617: `claim latest` took an old copy of an earlier release's image](bugs/F617-an-old-copy-of-an-earlier-releases-image.md)
+- [F618: half a copy of a device or an image was served](bugs/F618-half-a-copy-was-served.md)
+- [F619: claims that were given at once split a copy](bugs/F619-two-claims-split-a-copy.md)
+- [F701: `prune` deleted the objects of files that damage had taken](bugs/F701-prune-deletes-what-damage-took.md)
+- [F702: `prune` trusted a version's id](bugs/F702-prune-trusts-a-version-id.md)
+- [F703: `check --data` called a volume clean whose released data was gone](bugs/F703-check-calls-a-lost-object-clean.md)
+- [F704: listing or tagging brought released files back](bugs/F704-opening-stages.md)
+- [F705: reading one byte filled the volume](bugs/F705-one-byte-fills-the-volume.md)
+- [F706: `release` and `stage` waited again for each file](bugs/F706-each-file-waits-again.md)
+- [F707: `release` failed on slow links and locked buckets](bugs/F707-slow-links-and-locked-buckets.md)
+- [F708: `stage FILE` needed the right to list its directory](bugs/F708-stage-needs-the-directory.md)
+- [F801: Python ended with 0, and without its last sync](bugs/F801-python-skips-its-last-sync.md)
+- [F802: `shoal run` ignored a mount's `sync` option](bugs/F802-run-ignores-sync.md)
+- [F803: rings passed quotas](bugs/F803-rings-pass-quotas.md)
+- [F806: a ring gave a directory away unannounced](bugs/F806-ring-gives-a-directory.md)
+- [F807: a closed pipe turned any command into a success](bugs/F807-closed-pipe-hides-a-failure.md)
+- [F808: a read-only mount deleted snapshots and lifted quotas](bugs/F808-read-only-mount-changes.md)
+- [F811: Python's tables misjudged numbers](bugs/F811-numbers-in-python-tables.md)
+- [F812: import misread numbers, dates, quotes and its own export](bugs/F812-import-misreads-manifests.md)
+- [F813: import let an earlier row win, stopped half done, or tagged another file](bugs/F813-import-in-the-wrong-order.md)
+- [F814: a formula ran from the middle of a cell](bugs/F814-formula-after-a-semicolon.md)
+- [F815: a mistyped path became a tag, and a size was rounded](bugs/F815-mistyped-path-and-rounded-size.md)
+- [F816: import failed beside any rename, or after a lazy unmount](bugs/F816-import-fails-for-no-cause.md)
+- [F817: `shoal tag` grew without end on input with no newline](bugs/F817-endless-name.md)
+- [F901: an NFS client's synced rename was undone](bugs/F901-nfs-rename-lost.md)
+- [F902: a lock was reclaimed over another node's update](bugs/F902-nfs-lock-reclaimed.md)
+- [F903: an SMB client's `fsync` succeeded after its writes were lost](bugs/F903-smb-sync-after-lost-writes.md)
+- [F904: NFS clients got past ACLs](bugs/F904-nfs-ignores-acls.md)
+- [F905: a listing by NFS ended early, with exit code 0](bugs/F905-nfs-listing-ends-early.md)
+- [F906: NFS clients never saw new snapshots](bugs/F906-nfs-never-sees-new-snapshots.md)
+- [F908: a stopped mount was exported as empty](bugs/F908-stopped-mount-exported-as-empty.md)
+- [H660: `ENOSPC` with room free, after a removal](bugs/H660-room-missing-after-a-removal.md)
+- [H662: a real-time thread spun on a lesser one](bugs/H662-real-time-thread-spins.md)
+- [L670: damage in a middle level blocks the root, and a repair resets directories (open)](bugs/L670-damage-in-a-middle-level.md)
+- [T1: one change of a directory's group could fail a call twice](bugs/T1-one-change-cost-two-tries.md)
+- [T6: three trials that were loosened](bugs/T6-trials-that-were-loosened.md)
+- [U4: a node releases files to a bucket that no other node reads (open)](bugs/U4-release-to-another-bucket.md)
+- [U5: features that turn themselves on before `shoal upgrade` (not shown)](bugs/U5-features-before-an-upgrade.md)
+- [U7: a rotten backup is called equal, and a deleted snapshot returns (open)](bugs/U7-rotten-backups-and-returning-snapshots.md)
+- [U8: programs write to the bare directory after a waiting mount is stopped (open)](bugs/U8-writes-beneath-a-waiting-mount.md)
+- [U9: a firewall before a warden's port leaves mapped pages stale (open)](bugs/U9-warden-behind-a-firewall.md)
+- [U10: four suspected leaks (open, from reading only)](bugs/U10-revocations-and-security-modules.md)
+- [U14: `shoal run` misses a umask that is set by a raw system call (open)](bugs/U14-raw-umask.md)
+- [U18: a copy by NFS drops tags without a word (open)](bugs/U18-copy-by-nfs-drops-tags.md)
+- [U19: a class of characters finds nothing, and `@offline` is text (open)](bugs/U19-classes-in-names-and-offline-as-text.md)
+- [U20: a mutex in a file that two nodes map never wakes its waiter (open)](bugs/U20-a-mutex-on-two-nodes.md)
+- [W670: `release` doesn't always refuse a file that is mapped for writing (open)](bugs/W670-release-of-a-mapped-file.md)

@@ -9,3 +9,5 @@
 **Tests.** The five trials `process-limit-*`.
 
 **Cost.** One more idle thread in each process. While the limit lasts, changes on other nodes that this one must look at wait.
+
+**An independent test of the fix** found that the runtimes for searches and for S3 are still built at first use, which panics at the limit. That is open.

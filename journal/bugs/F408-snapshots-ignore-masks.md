@@ -17,3 +17,5 @@ It also believed the table's paths. A user who kept swapping the directory above
 **Test.** The trials `snapshot-shows-a-covered-directory`, `masks-hold-in-a-snapshot` and `moving-mask-holds-in-a-snapshot`.
 
 **Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks. A rootless container that is given only a snapshot's directory can't read it.
+
+**An independent test of the fix** found F420: masks are followed on the live volume, so damage there closed a sound snapshot. Such a mask now goes by its path and name (`live-damage-closes-snapshots-beside-a-mask`). Following them still takes locks (`snapshot-reader-fences-a-paused-node`).

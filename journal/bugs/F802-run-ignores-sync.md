@@ -11,3 +11,5 @@
 **Test.** `run-ignores-a-synchronous-mount`.
 
 **Left.** A program that already has leases keeps them until its node has seen the remount: at once in its own namespace, and within a second from another.
+
+**An independent test of the fix** found that a program with no leases missed the remount, since its mounts were looked at only while it had some. They now are each second (`idle-run-misses-a-synchronous-remount`).

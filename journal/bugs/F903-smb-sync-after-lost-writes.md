@@ -11,3 +11,5 @@
 **Test.** `smb-sync-succeeds-after-lost-writes`.
 
 **Cost.** A commit for each write by SMB. It wasn't measured.
+
+**An independent test of the fix** found that `sync always` covers only plain writes. Renames, truncations and server-side copies are still lost. Their three trials each passed once on a mount that commits every change, which Samba needs without the folded modes of `--nfs`.

@@ -9,3 +9,5 @@
 **Fix.** On a mount with `--nfs`, such a name leads that thread to a file which can't be opened (`fuse/mounted/nfs.rs`). Ganesha then lists the name without attributes. [The decision](../decisions/a-mount-for-nfs.md) has the other options.
 
 **Test.** `nfs-listing-ends-early`.
+
+**An independent test of the fix** found F912, which is open: about three listings in 100 fail beside a replaced symbolic link. The link probably goes between Ganesha's lookup and its read of the target.
