@@ -66,7 +66,7 @@ pub fn speaking<T>(protocol: u32, work: impl FnOnce() -> T) -> T {
 
 /// A field that was added to a message in protocol `N`. An earlier protocol doesn't send it, and it arrives as the default.
 /// It must not be in anything that is stored.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Since<const N: u32, T>(pub T);
 
 impl<const N: u32, T: Serialize> Serialize for Since<N, T> {

@@ -22,8 +22,8 @@ use crate::options::Restrictions;
 use crate::{claims, fusermount, seal};
 
 /// Dirty pages are dropped one round trip at a time, and all must go in the last quarter of a lease that
-/// isn't renewed. If the node is paused, each costs the warden several threads, and there is time for a few thousand.
-const MAX_DIRTY: u64 = 4 << 20;
+/// isn't renewed. The default lease has room for about six times this.
+const MAX_DIRTY: u64 = 16 << 20;
 
 /// How a mount came to be where it is.
 #[derive(Clone, Copy)]

@@ -36,20 +36,14 @@ impl Mounted {
         if !needs_no_size(by) && !may_be_endless {
             return Ok(lock);
         }
-        let (is_whole, is_unlock) = (lock.bytes == FileLock::WHOLE_FILE, kind == LockType::Unlock);
         let seen = match self.node.env().blocking(move || callers::lock_range(thread)).await {
             Some(LockRange { whence: libc::SEEK_END, start, len }) => Some((start, len)),
-            None if !is_whole => None,
-            // It may count from the end of a file that the kernel takes to be empty.
-            None if !is_unlock && Box::pin(self.kept_size(lock.owner.ino)).await == Some(0) => None,
+            None if lock.bytes != FileLock::WHOLE_FILE => None,
             _ => return Ok(lock),
         };
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
         let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else {
-            let is_plain = is_unlock || is_whole && size == 0;
-            if !is_plain && needs_no_size(by) && self.node.has_shared(lock.owner.ino) {
-                // A lock on the whole file then succeeds when it is tried again.
-                Box::pin(self.node.show_size(lock.owner.ino)).await;
+            if kind != LockType::Unlock && needs_no_size(by) && self.node.has_shared(lock.owner.ino) {
                 return Err(Error::LockInDoubt);
             }
             return Ok(lock);

@@ -53,7 +53,7 @@ pub async fn all(
     if report_text(findings).is_some() {
         // First, since the names of what is lost are about to go.
         let ((found, path), name) = (fixer.lost_and_found().await?, format!("repair-{who}.txt"));
-        findings.iter_mut().flat_map(|finding| &mut finding.found_in).for_each(|dir| dir.clone_from(&path));
+        findings.iter_mut().flat_map(|finding| &mut finding.found_in.0).for_each(|dir| dir.clone_from(&path));
         let text = report_text(findings).unwrap_or_default();
         let file = node.create(found, name.as_bytes(), New::file(PRIVATE_FILE)).await?;
         node.write(file.ino, 0, text.as_bytes()).await?;

@@ -7,6 +7,7 @@ use serde::Serialize;
 use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::limits::MAX_NAME;
+use shoal_format::release::Since;
 use shoal_format::{Ino, Key, Kind, path_text};
 
 use super::survey::{Casualty, Survey};
@@ -37,7 +38,7 @@ pub struct Finding {
     /// Its name in `lost+found`.
     pub found_as: Option<String>,
     /// The name of that directory, which gets a `+` if the usual one is taken.
-    pub found_in: Option<String>,
+    pub found_in: Since<17, Option<String>>,
     /// A directory's owner, mode and small attributes, from an inode that may be out of date.
     pub last_known: Option<String>,
 }
@@ -45,7 +46,11 @@ pub struct Finding {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}: {}", self.fate, self.path)?;
-        self.found_in.iter().zip(&self.found_as).try_for_each(|(dir, name)| write!(f, " -> {dir}/{name}"))?;
+        self.found_in
+            .0
+            .iter()
+            .zip(&self.found_as)
+            .try_for_each(|(dir, name)| write!(f, " -> {dir}/{name}"))?;
         self.last_known.iter().try_for_each(|known| write!(f, " (once {known})"))
     }
 }
@@ -75,13 +80,19 @@ impl Casualty {
 
 pub fn findings(survey: &Survey) -> Vec<Finding> {
     let mut all = BTreeSet::new();
-    let plain =
-        |fate, path, ino| Finding { fate, path, ino, found_as: None, found_in: None, last_known: None };
+    let plain = |fate, path, ino| Finding {
+        fate,
+        path,
+        ino,
+        found_as: None,
+        found_in: Since(None),
+        last_known: None,
+    };
     for (&ino, casualty) in &survey.casualties {
         let Some(fate) = survey.fate(ino) else { continue };
         let found_as = (fate == Fate::Moved).then(|| path_text(&casualty.found_as(ino)));
         let last_known = casualty.inode.as_ref().filter(|inode| inode.is_dir()).map(describe);
-        let found_in = found_as.as_ref().map(|_| survey.lost_and_found());
+        let found_in = Since(found_as.as_ref().map(|_| survey.lost_and_found()));
         let first = Finding { found_as, found_in, last_known, ..plain(fate, survey.path(ino, None), ino) };
         for name in casualty.all_names() {
             all.insert(Finding { path: survey.path(name.ino, Some(&name.rest)), ..first.clone() });
