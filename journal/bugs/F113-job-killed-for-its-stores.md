@@ -6,7 +6,7 @@
 
 **Cause.** The node holds each page that was written back until it has been tested for pins. Such a page can't be reclaimed, is charged to the job, and nothing bounded how many there were.
 
-**Fix.** While a file has over 8 MiB of untested pages, its faults wait for a test, for 250 ms at most (`Pins::thin_out`). Dirty pages are fewer too ([F309](F309-pause-with-dirty-pages.md)). The bound is for each file, so a job with less memory, or with many such files, can still be killed.
+**Fix.** While a file has over 8 MiB of untested pages, its faults wait for a test, for 250 ms at most (`Pins::thin_out`). The bound is for each file, so a job with less memory, or with many such files, can still be killed.
 
 **Test.** The trial `limited-job-is-killed-for-its-stores`.
 

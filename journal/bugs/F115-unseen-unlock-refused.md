@@ -6,8 +6,8 @@
 
 **Cause.** Unlocks were doubted like locks, and a range of the whole file never was.
 
-**Fix.** An unlock frees the range that the kernel gave. A lock on the whole file is in doubt if the kernel takes the file for empty, and it isn't (`fuse/mounted/lock_ranges.rs`).
+**Fix.** An unlock frees the range that the kernel gave (`fuse/mounted/lock_ranges.rs`).
 
-**Test.** The trial `unseen-unlock-is-refused`.
+**A fix that was undone.** A lock on the whole file was doubted if the kernel took the file for empty. A plain lock looks the same, and got `ENOLCK`: `unseen-lock-of-a-whole-log-is-refused` and `lock-through-a-passed-appender` showed that. So the lock from the end is still misplaced.
 
-**Cost.** In that case a plain lock on the whole file gets `ENOLCK` once, since it looks the same. At first that refusal lasted, as an independent test found (`unseen-lock-of-a-whole-log-is-refused`).
+**Test.** The trial `unseen-unlock-is-refused` has both halves, and is expected to fail for the second.

@@ -6,8 +6,8 @@
 
 **Cause.** A paused node answers no write-back, so the warden must go round each dirty page, with several threads. The limit of 16 MiB had been chosen for a node that answers.
 
-**Fix.** The limit is 4 MiB (`fuse/attach.rs`). It doesn't follow the lease, so with a much shorter one, or on a starved machine, the warden can still run out of time.
+**A fix that was undone.** A limit of 4 MiB passed the trial. But `stores-in-a-backlog` stores to 6 MiB while write-backs are held, and then never ended. A backlog must not stop such a program sooner than it did, so the limit is 16 MiB again, and this bug is open.
 
-**Test.** The trial `pause-ends-a-mount-with-dirty-pages`.
+**Left to try.** A sweep that needs no threads for each page.
 
-**Cost.** Stores wait for write-backs sooner. That wasn't measured.
+**Test.** The trial `pause-ends-a-mount-with-dirty-pages` is expected to fail.
