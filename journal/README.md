@@ -599,6 +599,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [A backup moves on, and remembers its exceptions](decisions/backups-with-exceptions.md)
 - [Commits in the order of the calls](decisions/commits-in-the-order-of-calls.md)
 - [Backup, in release 0.2.0](measurements/backup-0.2.0.md)
+- [The main job on one machine, `0600fe7b` against `8380c8e1`](measurements/what-the-fixes-of-0.3.0-cost.md)
 
 F is a bug that an independent test or a review found in 0.2.0 or since, and U one that began as a suspicion.
 

@@ -1,0 +1,17 @@
+# The main job on one machine, `0600fe7b` against `8380c8e1`
+
+The fixes cost the main job no throughput here, and its searches are faster. Reads under `shoal run` have a longer tail, and a node takes about 85 MiB where it took 57.
+All 12 runs had no wrong answer, no failover and a clean check. Plain mounts weren't measured.
+
+Two release builds without link-time optimisation ran alternately, three times each, with no warm-up, on a virtual machine of 32 cores that ran nothing else. As root:
+
+    shoal bench ingest --dir D --nodes 240 --secs 10 --via preload      # and library
+
+| Writers | Build | Files at the end, millions | Search p99, ms | Read p99, ms | Longest sync, ms |
+|---|---|---|---|---|---|
+| `shoal run` | `0600fe7b` | 1.72, 2.15, 2.24 | 331, 205, 208 | 532, 461, 433 | 371, 268, 220 |
+| | `8380c8e1` | 2.27, 2.47, 2.69 | 104, 91, 90 | 1,018, 849, 582 | 1,070, 204, 296 |
+| Library | `0600fe7b` | 4.50, 5.04, 5.05 | 81, 87, 88 | 300, 292, 392 | 532, 450, 498 |
+| | `8380c8e1` | 5.50, 5.67, 6.03 | 67, 64, 73 | 293, 282, 263 | 225, 231, 332 |
+
+**A wrong guess.** We expected [the loss of real-time priority](../bugs/H662-real-time-thread-spins.md) to slow searches. No change was measured by itself, so we don't know which one sped them up. The runs are short.
