@@ -33,6 +33,8 @@ const EXACT_LOOKS: usize = 8;
 /// The threads that are in a [`call`], and those of them that only want the kernel to look.
 static CALLERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+/// Those that wait at `gates`, as programs do.
+static PASSERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
 /// Our wardens' processes, all of whose calls into the mount are looks (`appenders`).
 static WARDENS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
@@ -68,11 +70,25 @@ pub fn start(call: impl FnOnce() + Send + 'static) {
 fn without_descriptors<T>(call: impl FnOnce() -> T) -> Option<T> {
     // SAFETY: with this flag the thread gets a table of its own first, and the others keep theirs.
     let closed = unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+    among(&CALLERS, || (closed == 0).then(call))
+}
+
+fn among<T>(threads: &Mutex<BTreeSet<u32>>, work: impl FnOnce() -> T) -> T {
     let thread = nix::unistd::gettid().as_raw() as u32;
-    CALLERS.lock().insert(thread);
-    let result = (closed == 0).then(call);
-    CALLERS.lock().remove(&thread);
+    threads.lock().insert(thread);
+    let result = work();
+    threads.lock().remove(&thread);
     result
+}
+
+/// For looking up a directory that our kernel may be renaming. A lookup that crossed the rename would unmount what is beneath it.
+/// Only within a [`call`], and none that a rename waits for.
+pub fn as_passer<T>(look_up: impl FnOnce() -> T) -> T {
+    among(&PASSERS, look_up)
+}
+
+pub fn is_passing(thread: u32) -> bool {
+    PASSERS.lock().contains(&thread)
 }
 
 /// Its threads count as our own, until `is_ours` is false. That must come before its number is free again.
@@ -100,7 +116,7 @@ pub fn errand<T: Send>(given_up: GivenUp, errand: impl FnOnce() -> T + Send) -> 
     call(|| {
         let thread = nix::unistd::gettid().as_raw() as u32;
         ERRANDS.lock().insert(thread, given_up);
-        let result = errand();
+        let result = as_passer(errand);
         ERRANDS.lock().remove(&thread);
         result
     })
@@ -201,11 +217,7 @@ pub fn as_looker(entrance: &Entrance, inos: &[Ino], look: impl FnMut(&OwnedFd) +
 }
 
 fn as_only_looking(look: impl FnOnce() -> bool) -> bool {
-    let thread = nix::unistd::gettid().as_raw() as u32;
-    LOOKERS.lock().insert(thread);
-    let has_looked = look();
-    LOOKERS.lock().remove(&thread);
-    has_looked
+    among(&LOOKERS, look)
 }
 
 /// What the kernel has for a file.

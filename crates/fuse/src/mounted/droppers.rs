@@ -29,9 +29,10 @@ impl Mounted {
         let (env, mut since) = (self.node.env(), None);
         loop {
             let answer = read().await;
-            if outside::is_calling(asker.thread)
-                || since.is_some_and(|since| env.now() - since >= gates::LONGEST)
-            {
+            // A program may have a lock that the rename needs. Our own passers have none, so they wait for any number of renames.
+            let is_let_in = outside::is_calling(asker.thread)
+                || since.is_some_and(|since| env.now() - since >= gates::LONGEST);
+            if is_let_in && !outside::is_passing(asker.thread) {
                 return (answer, None);
             }
             let now = env.now();

@@ -251,7 +251,7 @@ impl Mounted {
             if after_renames {
                 let _ = openat(&parent, reach::name_of_nothing(), ONLY_PATH, Mode::empty());
             }
-            openat(parent, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop)
+            outside::as_passer(|| openat(parent, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop))
         };
         let mut looking = pin!(env.blocking(move || outside::call(look)));
         let mut waited = Duration::ZERO;
