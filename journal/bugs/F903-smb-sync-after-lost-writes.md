@@ -6,10 +6,10 @@
 
 **Cause.** Linux's client opens the file again without a word, and doesn't write again what the server had answered.
 
-**Fix.** The package's configuration has Samba sync each write.
+**A first fix** had Samba sync each write (`sync always`). An independent test of it found that this covers only plain writes. Renames, truncations and server-side copies were still lost.
 
-**Test.** `smb-sync-succeeds-after-lost-writes`.
+**Fix.** Samba gets a mount of its own, `shoal mount --smb`, which commits each change before it answers. Unlike one for NFS it shows true modes, since Samba acts as the user. The package's configuration refuses a connection to any other mount, by a link that only this one has. `sync always` has gone.
 
-**Cost.** A commit for each write by SMB. It wasn't measured.
+**Tests.** `smb-sync-succeeds-after-lost-writes`, `smb-sync-succeeds-after-a-lost-copy`, `smb-sync-succeeds-after-a-lost-truncation`, `smb-rename-lost-after-a-sync`, `smb-needs-its-own-mount`.
 
-**An independent test of the fix** found that `sync always` covers only plain writes. Renames, truncations and server-side copies are still lost. Their three trials each passed once on a mount that commits every change, which Samba needs without the folded modes of `--nfs`.
+**Cost.** A commit for each change by SMB, which wasn't measured, and one more node on the gateway.

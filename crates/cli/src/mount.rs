@@ -53,6 +53,11 @@ pub struct Mount {
     /// It commits each change before it answers, and shows modes that allow no more than the files' ACLs do.
     #[arg(long, env = "SHOAL_NFS")]
     nfs: bool,
+    /// Make the mount that Samba exports
+    ///
+    /// It commits each change before it answers.
+    #[arg(long, env = "SHOAL_SMB")]
+    smb: bool,
     /// Does nothing. Commands that name it keep working.
     #[arg(long, hide = true)]
     steer_callers: bool,
@@ -126,6 +131,7 @@ impl Mount {
             restrictions,
             only_fsync_saves,
             nfs: self.nfs,
+            smb: self.smb,
             s3: config.s3.as_ref().map(std::path::absolute).transpose()?.unwrap_or_default(),
             volume: volume_name(&config.stores),
             access: config.access_text().unwrap_or_default(),

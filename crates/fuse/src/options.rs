@@ -38,12 +38,21 @@ pub struct Options {
     pub only_fsync_saves: bool,
     /// It is for Ganesha alone. See `mounted/nfs.rs`.
     pub nfs: bool,
+    /// It is for Samba.
+    pub smb: bool,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
     /// How another process on this machine can reach the disks, if it may read the keys.
     pub access: String,
     /// Likewise, the file that describes the bucket.
     pub s3: PathBuf,
+}
+
+impl Options {
+    /// Whether a server exports the mount, to clients that outlive it.
+    pub(crate) fn is_gateway(&self) -> bool {
+        self.nfs || self.smb
+    }
 }
 
 /// A mount has them before it is in the tree. Set later, they would be missing from the copies that it has spread.

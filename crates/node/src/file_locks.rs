@@ -4,6 +4,9 @@
 //! A lock is good only within the lease. So is everything else that a node does, which is what
 //! makes that safe: a holder that is cut off can neither read nor write. If it turns out to have been
 //! fenced, others may have had its locks, and it ends as if it had lost changes.
+//!
+//! NFS and SMB clients send a `flock` as a range that covers the file. So on a gateway such a range has a
+//! *mirror*: a `flock` lock that is taken first, and is never weaker than the range.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -20,10 +23,14 @@ use crate::lock_budget::Budget;
 use crate::state::{Core, State};
 use crate::{Error, Node, Result};
 
+/// What a range must cover to have a mirror. Samba leaves out the last byte.
+const MIRRORED: Range<u64> = 0..i64::MAX as u64;
+
 #[derive(Default)]
 pub struct FileLocks {
     held: LockSet,
     budget: Budget,
+    has_mirrors: bool,
     catch_up: Option<Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send>>,
 }
 
@@ -38,6 +45,33 @@ impl FileLocks {
         let before = self.held.ranges();
         self.held.apply(call);
         self.budget.count(call.subject().0, self.held.ranges() as isize - before as isize);
+    }
+
+    fn mirror_owner(&self, owner: LockOwner) -> Option<LockOwner> {
+        (self.has_mirrors && owner.family == Family::Fcntl)
+            .then_some(LockOwner { family: Family::Flock, ..owner })
+    }
+
+    /// The lock's mirror, if it needs one, and then the lock.
+    fn with_mirror(&self, lock: FileLock) -> Vec<FileLock> {
+        let is_whole = lock.bytes.start == 0 && lock.bytes.end >= MIRRORED.end;
+        let owner = self.mirror_owner(lock.owner).filter(|_| is_whole);
+        let mirror = owner.map(|owner| FileLock { owner, bytes: FileLock::WHOLE_FILE, ..lock });
+        mirror.into_iter().chain([lock]).collect()
+    }
+
+    /// The call that lowers an owner's mirror to what the owner still holds, if it is stronger.
+    fn lowering_of_mirror(&self, owner: LockOwner) -> Option<LockCall> {
+        let mirror = self.held.of(self.mirror_owner(owner)?, FileLock::WHOLE_FILE).next()?;
+        let ranges = || self.held.of(owner, MIRRORED);
+        let is_whole =
+            ranges().map(|it| it.bytes.end.min(MIRRORED.end) - it.bytes.start).sum::<u64>() == MIRRORED.end;
+        let is_stronger = !is_whole || mirror.exclusive && ranges().any(|it| !it.exclusive);
+        is_stronger.then_some(LockCall::Lower {
+            owner: mirror.owner,
+            bytes: mirror.bytes,
+            keep_shared: is_whole,
+        })
     }
 }
 
@@ -120,9 +154,37 @@ impl Core {
         // The answer may be a deposed leader's.
         self.wait(|state| state.has_lease(self.env.now()).then_some(in_the_way.clone())).await
     }
+
+    async fn take_lock(
+        &self,
+        lock: FileLock,
+        user: u32,
+        wait: bool,
+        interrupt: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let (owner, interrupt) = (lock.owner, interrupt.shared());
+        for lock in self.with(|state| state.file_locks.with_mirror(lock)) {
+            let _mirrors_room =
+                (lock.owner != owner).then(|| self.make_room(lock.owner, Some(user))).transpose()?;
+            if self.lock_call(LockCall::Take { lock, wait }, interrupt.clone()).await?.is_some() {
+                return Err(Error::Locked);
+            }
+        }
+        Ok(())
+    }
+
+    async fn lower_mirror(&self, owner: LockOwner) -> Result<()> {
+        let Some(call) = self.with(|state| state.file_locks.lowering_of_mirror(owner)) else { return Ok(()) };
+        self.lock_call(call, pending()).await.map(drop)
+    }
 }
 
 impl Node {
+    /// For a gateway: from now on, an `fcntl` lock on a whole file also counts as a `flock` lock.
+    pub fn mirror_locks_as_flock(&self) {
+        self.core.with(|state| state.file_locks.has_mirrors = true);
+    }
+
     /// Takes a lock, in place of what its owner held of those bytes, or fails with [`Error::Locked`].
     /// If the holder's node is silent, this waits until it is heard again or is fenced.
     /// The owner's ranges count against the `user` who locked its first.
@@ -154,13 +216,11 @@ impl Node {
         if owner.family == Family::Flock && exclusive && holds(false) {
             self.unlock(owner, bytes.clone()).await?;
         }
-        if self.core.lock_call(LockCall::Take { lock, wait }, interrupt).await?.is_some() {
-            return Err(Error::Locked);
-        }
-        if !exclusive && holds(true) {
+        let taken = self.core.take_lock(lock, user, wait, interrupt).await;
+        if taken.is_ok() && !exclusive && holds(true) {
             self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: true }, pending()).await?;
         }
-        Ok(())
+        self.core.lower_mirror(owner).await.and(taken)
     }
 
     /// Returns once any node could take the bytes. It costs nothing if the owner holds none of them.
@@ -170,12 +230,18 @@ impl Node {
         let Some(FileLock { bytes: held, .. }) = first else { return Ok(()) };
         let makes_a_hole = held.start < bytes.start && bytes.end < held.end;
         let _room = makes_a_hole.then(|| self.core.make_room(owner, None)).transpose()?;
-        self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: false }, pending()).await.map(drop)
+        self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: false }, pending()).await?;
+        self.core.lower_mirror(owner).await
     }
 
     /// Another owner's lock that would keep `lock` from being taken.
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
-        self.core.lock_call(LockCall::Test(lock), pending()).await
+        for lock in self.core.with(|state| state.file_locks.with_mirror(lock)).into_iter().rev() {
+            if let Some(found) = self.core.lock_call(LockCall::Test(lock), pending()).await? {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// For a caller that learns of closes late, as a mount does. Before another node is refused

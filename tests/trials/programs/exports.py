@@ -20,7 +20,7 @@ from pathlib import Path
 
 KIND, GATEWAY, OTHER, SCRATCH = sys.argv[1], *map(Path, sys.argv[2:])
 PACKAGED = Path(__file__).resolve().parents[3] / "packaging/exports" / {"nfs": "ganesha.conf", "smb": "smb.conf"}[KIND]
-CONFIG = re.sub("/mnt/shoal|/var/lib/shoal-nfs/volume", str(GATEWAY), PACKAGED.read_text())
+CONFIG = re.sub("/var/lib/shoal-(nfs|smb)/volume", str(GATEWAY), PACKAGED.read_text())
 
 
 def same(found, expected):

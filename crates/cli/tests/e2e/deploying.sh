@@ -34,7 +34,7 @@ done
 trap '[ $? = 0 ] || tail -n 20 "$top"/?/var/log/shoal/* >&2' EXIT
 
 check_package() {
-    on a 'systemd-analyze verify shoal-store.service shoal-server.service shoal-mount@mnt-archive.service shoal-nfs{,-mount}.service 2>&1 | (! grep shoal)
+    on a 'systemd-analyze verify shoal-store.service shoal-server.service shoal-mount@mnt-archive.service shoal-nfs{,-mount}.service shoal-smb-mount.service 2>&1 | (! grep shoal)
           systemd-analyze verify /lib/systemd/system/shoal-{store,server}.service
           for page in $(dpkg -L shoal | grep "/man/.*gz"); do LC_ALL=C.UTF-8 man --warnings -l $page 2>&1 > /dev/null | (! grep .); done'
     says a 'man shoal add-disk | tr -s " "' 'remembers the address'

@@ -110,6 +110,9 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
+        if terms.options.is_gateway() {
+            node.mirror_locks_as_flock();
+        }
         if terms.options.nfs {
             node.fold_acls_into_modes();
         }

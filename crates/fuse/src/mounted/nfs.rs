@@ -22,6 +22,8 @@ use crate::listing::Listing;
 
 /// An unlisted link to an empty file. The packaged configuration includes it, so Ganesha starts on no other mount.
 const MARKER_NAME: &[u8] = b".made-by-shoal-mount--nfs";
+/// Likewise for Samba, which looks for it at each connection. Any directory can be a share, so each has it.
+const SMB_MARKER_NAME: &[u8] = b".made-by-shoal-mount--smb";
 pub const MARKER_TARGET: &[u8] = b"/dev/null";
 /// These numbers are among those of stand-ins (`rings/tickets.rs`), which the node takes for deleted files.
 pub const MARKER: Ino = Ino(0b1011 << 60);
@@ -101,7 +103,9 @@ impl Mounted {
         found: &Result<Attr>,
     ) -> Option<Substitute> {
         let is_missing = matches!(found, Err(Error::NotFound));
-        if !self.terms.options.nfs {
+        if is_missing && self.terms.options.smb && name == SMB_MARKER_NAME {
+            return Some(Substitute::File(MARKER));
+        } else if !self.terms.options.nfs {
             return None;
         } else if is_missing && (dir, name) == (Ino::ROOT, MARKER_NAME) {
             return Some(Substitute::File(MARKER));

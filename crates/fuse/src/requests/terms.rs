@@ -79,8 +79,9 @@ impl Terms {
     pub(super) fn settle(&self, config: &KernelConfig) {
         let is_recent = config.kernel_abi() >= BLOCK_DEVICES_SYNC;
         self.awaits_write_backs.store(is_recent, Ordering::Relaxed);
-        // NFS has a change durable once it is answered, and Ganesha syncs only data.
-        if self.options.nfs {
+        // NFS has a change durable once it is answered, and Ganesha syncs only data. An SMB client
+        // opens its files again after a gateway's crash, and its next sync would vouch for what was lost.
+        if self.options.is_gateway() {
             return self.commits_each_change.store(true, Ordering::Relaxed);
         }
         let as_block_device = self.on_block_device && is_recent;
