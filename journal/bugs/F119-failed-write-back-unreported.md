@@ -7,8 +7,13 @@
 **Cause.** A descriptor that was opened later was told only if nobody had been. And the page stayed in the twin, clean.
 
 **Fix.** The next sync of that very file always fails, and the twin's pages are dropped.
-The store is still lost (`failed-read-undoes-a-store`). To keep it, news of damage must spare the cached items of a file that has dirty pages, or the write-back must outlive the file's lock.
 
-**Test.** The trials `anothers-sync-hides-a-lost-store` and `second-msync-saves-nothing`.
+That still lost the store. The write-back had to read the inode and a span, which news of damage or a full cache had thrown out, and for a file's last page the old sector.
+Now it reads nothing. A fault fetches those items, and they stay cached while the page may be dirty (`node/locks/promises/needed.rs`). The last page replaces its whole sector.
+News of damage takes such pages back at once, so the stores become one more change that crossed the news, and those are kept.
 
-**Cost.** None known.
+**Not chosen.** A write-back that tries again until the disk reads would hold the file's lock for good under lasting damage.
+
+**Test.** The trials `anothers-sync-hides-a-lost-store`, `second-msync-saves-nothing`, `failed-read-undoes-a-store` and `failed-read-undoes-a-store-to-a-last-page`.
+
+**Cost.** If those items alone overfill `item_cache_bytes`, the pages are dropped, and programs fault them in again.

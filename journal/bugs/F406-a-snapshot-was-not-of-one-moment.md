@@ -6,6 +6,9 @@
 
 **The fix.** After the ordinary round of commits, a second one pauses all changes until the image is taken. Nodes end the pause by themselves after a heartbeat. If the image wasn't taken by then, the leader starts over with twice the time. So waiting for a silent node pauses nobody.
 
-**Tests.** The trial `snapshot-lacks-a-file-that-always-existed`.
+At first that left out stores to mappings. They were written back in the first round only, so a snapshot could have a later change without them.
+Only a fault can hold a store back. So the pause now takes back every page that could be stored to before it commits, and gives out no more until it ends.
 
-**The cost.** Writers wait for a commit and an image at each named snapshot. Stores to mapped pages aren't held, nor are nodes of 0.2.0. Temporary snapshots have no pause, since any user can ask for them.
+**Tests.** The trials `snapshot-lacks-a-file-that-always-existed` and `snapshot-has-a-later-store-only`.
+
+**The cost.** Writers wait for a commit and an image at each named snapshot. They also wait for writable pages to go, which takes up to a lease if a direct read has one pinned. Nodes of 0.2.0 aren't held. Temporary snapshots have no pause, since any user can ask for them.

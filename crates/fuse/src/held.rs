@@ -70,8 +70,9 @@ impl Held {
         // Each has a task of its own: one that has begun may have a lock pinned, and must go on to use it.
         let (held, (finish, done)) = (self.clone(), oneshot::channel());
         let before = OptionFuture::from(self.last.lock().replace(done.shared()));
+        let writer = node.clone();
         node.env().detach(Lane::Prompt, async move {
-            if let Err(error) = writing.await {
+            if let Err(error) = writer.while_held(ino, writing).await {
                 held.failures.lock().insert(ino, error);
             }
             before.await;

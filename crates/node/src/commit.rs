@@ -17,7 +17,6 @@ use shoal_format::{Extent, ExtentSet, Ino, Key, KeyRange, Settings, codec};
 use crate::changes::Changes;
 use crate::hedge::{self, Hedging};
 use crate::logs::Logs;
-use crate::pacing::COMMIT_COST;
 use crate::rings::Shut;
 use crate::state::{Core, Ending, Life, State};
 use crate::{Error, Result, logs};
@@ -134,7 +133,7 @@ impl State {
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;
         self.commits.touch_bytes = 0;
-        self.charge(COMMIT_COST, self.env.now());
+        self.charge_for_commit();
         self.signals.progress.raise();
         let counter = self.commits.in_flight().expect("it was just frozen");
         self.env.witness(Milestone::Froze { counter });
@@ -161,7 +160,7 @@ impl State {
         self.items.thaw();
         self.note_committed(self.link.lock_servers.committed, sums.unwrap_or_default());
         // Or a change that crossed the news of damage would be cached, and invite more.
-        self.main.unreadable().for_each(|keys| self.items.forget(keys));
+        self.forget_all_blocked();
         self.commits.done = self.commits.frozen;
         self.announce_sizes();
         self.answer_recalls();

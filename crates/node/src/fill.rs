@@ -73,7 +73,11 @@ impl State {
     pub fn bound_cache(&mut self) {
         if self.items.cache_bytes() > self.settings.item_cache_bytes {
             self.end_leases(&range::all());
-            self.items.forget_older(self.locks.lasting(), self.settings.item_cache_bytes / 4);
+            let needed = self.promises.needed_items();
+            self.items.forget_older(needed, self.locks.lasting(), self.settings.item_cache_bytes / 4);
+            if self.items.cache_bytes() > self.settings.item_cache_bytes {
+                self.take_back_dirty_twins(&range::all());
+            }
             self.unused_inos.iter().for_each(|inos| self.items.know(range::inodes(inos.clone())));
             self.items.sieves.bound(self.settings.item_cache_bytes / 2);
         }

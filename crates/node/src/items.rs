@@ -242,8 +242,13 @@ impl Items {
     }
 
     /// Keeps only what was read last, which the next operation is likely to want too, and those of the `wanted`
-    /// ranges that are small, up to `bytes` in all.
-    pub fn forget_older(&mut self, wanted: impl Iterator<Item = KeyRange>, mut bytes: u64) {
+    /// ranges that are small, up to `bytes` in all. What is `needed` stays too.
+    pub fn forget_older(
+        &mut self,
+        needed: RangeSet<Key>,
+        wanted: impl Iterator<Item = KeyRange>,
+        mut bytes: u64,
+    ) {
         self.sieve_whole_directories();
         self.latest.retain(|keys| self.clean.range(&keys.start..&keys.end).nth(OVERGROWN).is_none());
         let small = wanted.filter(|keys| {
@@ -252,7 +257,7 @@ impl Items {
             let left = bytes.checked_sub(size + 2 * OVERHEAD).filter(|_| items.next().is_none());
             left.inspect(|left| bytes = *left).is_some()
         });
-        let kept: RangeSet<Key> = self.latest.iter().cloned().chain(small).collect();
+        let kept: RangeSet<Key> = self.latest.iter().cloned().chain(small).chain(needed).collect();
         kept.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.let_go(&keys));
     }
 
@@ -284,7 +289,7 @@ mod tests {
         items.end_fill(fill, Some((gap, Vec::new())));
         for (names, is_kept) in [(0..100, true), (100..10_000u32, false)] {
             names.for_each(|n| items.put_clean(Key::entry(Ino(9), &n.to_be_bytes()), Some([1].into())));
-            items.forget_older(std::iter::empty(), 0);
+            items.forget_older(RangeSet::new(), std::iter::empty(), 0);
             assert_eq!(items.cache_bytes() > 0, is_kept);
         }
     }

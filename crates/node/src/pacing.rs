@@ -13,6 +13,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
 
 use crate::changes::Changes;
+use crate::locks::PageUse;
 use crate::space::Shortfall;
 use crate::state::State;
 use crate::txn::{Miss, Step};
@@ -28,6 +29,9 @@ const GRACE: Duration = Duration::from_millis(2);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// Write-backs and commits earn delays without waiting them out, so the sum needs a bound too. The hard limit stops whoever gains by it.
 const MAX_DEBT: Duration = Duration::from_secs(2);
+
+/// After so many commits at the hard limit, a node gives the kernel no more files' pages that could be stored to.
+const MOST_BEYOND_LIMIT: u32 = 8;
 
 /// What a commit costs the server apart from its items, in bytes.
 pub const COMMIT_COST: u64 = 8 << 10;
@@ -55,6 +59,8 @@ pub struct Pacer {
     is_slow: bool,
     /// See [`State::give_way`].
     gives_way: bool,
+    /// The commits in a row that were made at the hard limit.
+    beyond_limit: u32,
 }
 
 impl Pacer {
@@ -119,10 +125,30 @@ impl State {
 
     /// A lock must be able to go whatever the backlog, so the write-backs that its recall waits for go too.
     /// So do all other files' meanwhile: the kernel has one queue for them, and sends only so many at a time.
+    /// Reads wait for a write-back that is held, and for a change in place that has begun, so those go as well.
     pub fn skips_backlog(&self, pages_of: Option<Ino>) -> bool {
-        pages_of.is_some_and(|ino| self.promises.may_be_dirty(ino))
-            && self.promises.are_draining()
-            && !self.is_open_set_over(2)
+        let promises = &self.promises;
+        let is_awaited = |ino| {
+            promises.may_be_dirty(ino) && (promises.are_draining() || promises.pages.has(ino, &PageUse::Held))
+                || promises.pages.has(ino, &PageUse::Changing) && self.snapshots.paused_by.is_none()
+        };
+        pages_of.is_some_and(is_awaited) && !self.is_open_set_over(2)
+    }
+
+    /// Whether this file must wait for its first page that could be stored to. No later step can hold a store back.
+    /// A turn may be waiting for that page, and a recall for the turn, so only a snapshot's short pause holds up such a fault.
+    pub fn holds_stores_back(&self, ino: Ino, is_awaited: bool) -> bool {
+        self.snapshots.paused_by.is_some()
+            || self.news.pressure >= News::STOP
+                && self.pacer.beyond_limit >= MOST_BEYOND_LIMIT
+                && !is_awaited
+                && !self.promises.pages.has(ino, &PageUse::Turn)
+    }
+
+    pub fn charge_for_commit(&mut self) {
+        let is_stopped = self.news.pressure >= News::STOP;
+        self.pacer.beyond_limit = if is_stopped { self.pacer.beyond_limit.saturating_add(1) } else { 0 };
+        self.charge(COMMIT_COST, self.env.now());
     }
 
     pub fn is_commit_due_by_size(&self) -> bool {

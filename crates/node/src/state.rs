@@ -309,7 +309,7 @@ impl State {
     fn abandon(&mut self, lost: &KeyRange) {
         let state = &mut *Shut::new(self);
         state.end_leases(lost);
-        state.items.forget(lost);
+        state.forget_blocked(lost);
         state.unused_inos.retain(|inos| !range::overlap(lost, &range::inodes(inos.clone())));
     }
 

@@ -316,7 +316,7 @@ impl Mounted {
     }
 
     async fn merge(&self, ino: Ino, late: Vec<Late>) -> Result<()> {
-        self.begin_in_place(ino, Change::Other).await?.merge(late).await
+        self.begin_in_place(ino, Change::Merge).await?.merge(late).await
     }
 
     /// Has `send` answer a direct read. If that may fill pages that have left their twins, nobody can use those files until it has been merged.
@@ -348,7 +348,7 @@ impl Mounted {
     }
 
     async fn hold_watched(&self, read: &OwnRead, ino: Ino) -> Result<Changing<'_>> {
-        let changing = self.begin_in_place(ino, Change::Other).await?;
+        let changing = self.begin_in_place(ino, Change::Merge).await?;
         changing.held.hold_faults(0..MAX_FILE_SIZE);
         for bytes in read.watched(ino) {
             changing.drop_held(bytes).await;

@@ -258,7 +258,7 @@ impl Release<'_> {
                 return Ok(Err(changed()));
             }
             // Other nodes have written their pages back, to give us the lock.
-            let verdict = match txn.state.promises.may_be_dirty(ino) {
+            let verdict = match txn.state.promises.is_mapped_for_writing(ino) {
                 true => Err(Error::Cold("it is mapped for writing".into())),
                 false => copied.clone(),
             };

@@ -23,6 +23,8 @@ pub enum Change {
     /// So many bytes.
     Write(u64),
     Truncation,
+    /// Late bytes, if there are any. Reads wait for that, so the backlog doesn't hold it up.
+    Merge,
     Other,
 }
 
@@ -70,7 +72,11 @@ impl Node {
 
     /// Whatever would refuse the change, or make it wait for long, does so here.
     pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
-        let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
+        let effect = match change {
+            Change::Write(_) => Effect::Adds,
+            Change::Truncation | Change::Other => Effect::Deletes,
+            Change::Merge => Effect::Reads,
+        };
         let is_free = |State { promises, .. }: &mut State| {
             !promises.is_dropping(ino, Side::Twin) && !promises.pages.has(ino, &PageUse::Changing)
         };

@@ -272,6 +272,7 @@ impl Node {
                     }
                     if is_exclusive {
                         let file = File::load(txn, ino, Intent::Pass)?;
+                        file.prepare_for_write_back(txn, &read)?;
                         is_in_inode = file.fits_inode(txn.state, file.size);
                         let holes = holes_within(txn, &file, &plan.bytes)?;
                         match txn.state.set_aside_for_pages(ino, &plan.bytes, &holes) {

@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use shoal_disk::recover::read_image;
 use shoal_env::Lane;
+use shoal_format::key::range;
 use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, check_name};
 use shoal_format::wire::{Call, Notice, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
@@ -83,9 +84,14 @@ impl State {
     pub fn pause_for_snapshot(&mut self, ticket: Ticket, most: Duration) {
         let Some(core) = self.core.upgrade() else { return };
         Shut::new(&mut *self).snapshots.paused_by = Some(ticket.number);
-        self.heed_accountant(ticket, Notice::Counting);
+        let until = self.env.now() + most;
         self.env.detach(Lane::Prompt, async move {
-            core.env.sleep(most).await;
+            // Only a fault can hold a store back, so no page may be left that could take one.
+            let draining = core.poll_until(|state| state.take_back_dirty_twins(&range::all()));
+            if core.env.timeout(most, draining).await.is_ok_and(|drained| drained.is_ok()) {
+                core.with(|state| state.heed_accountant(ticket, Notice::Counting));
+            }
+            core.env.sleep_until(until).await;
             core.with(|state| {
                 if state.snapshots.paused_by == Some(ticket.number) {
                     state.resume_after_snapshot();

@@ -6,6 +6,7 @@
 mod cache;
 mod handed;
 mod load;
+mod needed;
 mod pages;
 mod parts;
 mod revoking;

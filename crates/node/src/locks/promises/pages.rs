@@ -52,6 +52,8 @@ pub enum PageUse {
     /// The kernel keeps these pages locked and empty until we answer, so a revocation goes round them.
     Reading(Side, Range<u64>),
     WritingBack,
+    /// A write-back has been answered before it was made, so all other requests wait for it.
+    Held,
     Truncating,
     /// A truncation is waiting for other nodes' looks, which need the lock.
     AwaitingLooks,
@@ -142,12 +144,18 @@ impl Promises {
         self.made.get(&key_of(ino, Side::Twin)).is_some_and(|promise| promise.outdated != Outdated::No)
     }
 
+    /// Whether a description that could store to this file's twin is still there, and that has had pages. They may have gone since.
+    pub fn is_mapped_for_writing(&self, ino: Ino) -> bool {
+        self.may_be_dirty(ino)
+            || self.pages.writable.get(&ino).is_some_and(|(_, has_had_pages)| *has_had_pages)
+    }
+
     /// Whether there may be stores to a mapping that the node hasn't taken in.
     pub fn may_have_stores(&self) -> bool {
         !self.pages.lost.is_empty() || self.dirty_within(&range::all()).next().is_some()
     }
 
-    fn dirty_within(&self, keys: &KeyRange) -> impl Iterator<Item = Key> {
+    pub(super) fn dirty_within(&self, keys: &KeyRange) -> impl Iterator<Item = Key> {
         self.outdated_within(keys).filter(|key| side_of(key) == Some(Side::Twin))
     }
 
@@ -225,6 +233,7 @@ impl State {
         match how {
             PageUse::WritingBack if is_last && made.get(&twin).is_some_and(|pages| pages.is_dropped) => {
                 made.remove(&twin);
+                self.forget_all_blocked();
                 self.signals.progress.raise();
                 self.answer_recalls();
             }
@@ -300,6 +309,13 @@ impl State {
         }
         let dirty = self.promises.dirty_within(keys);
         Vec::from_iter(dirty).into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
+    }
+
+    /// The same, but it waits for no turn to end, as no lock is to go.
+    pub fn take_back_dirty_twins(&mut self, keys: &KeyRange) -> bool {
+        let dirty = Vec::from_iter(self.promises.dirty_within(keys));
+        dirty.iter().for_each(|key| self.take_back(key));
+        dirty.is_empty() || !self.promises.is_attached()
     }
 
     pub fn files_with_stores(&self) -> Vec<Ino> {
@@ -422,6 +438,13 @@ impl Node {
     /// Whether that is under way.
     pub fn is_truncating(&self, ino: Ino) -> bool {
         self.core.with(|state| state.promises.pages.has(ino, &PageUse::Truncating))
+    }
+
+    /// For a write-back that the kernel takes to be done.
+    pub async fn while_held<T>(&self, ino: Ino, write_back: impl Future<Output = T>) -> T {
+        let _pages = self.core.use_pages(ino, PageUse::Held);
+        self.core.signals.progress.raise();
+        write_back.await
     }
 
     /// Whether the file's lock is being kept here.

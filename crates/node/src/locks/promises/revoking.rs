@@ -52,7 +52,10 @@ impl Revocation {
             }
             state.promises.made.remove(&self.key);
             match self.key.kind {
-                Kind::Span => state.signals.progress.raise(),
+                Kind::Span => {
+                    state.forget_all_blocked();
+                    state.signals.progress.raise();
+                }
                 _ => state.promises.load.note_acls_gone(self.key.ino),
             }
             state.answer_recalls();

@@ -91,6 +91,9 @@ impl State {
             return false;
         }
         let (other, is_exclusive) = (side.other(), promises.needs_exclusive(ino, side));
+        if is_exclusive && !promises.may_be_dirty(ino) && self.holds_stores_back(ino, claim.is_some()) {
+            return false;
+        }
         let is_in_the_way = match side {
             Side::Visible => promises.may_be_dirty(ino),
             // Until the kernel has dropped the pages that a change has outdated, no load may show that change.
