@@ -8,8 +8,10 @@ Found by a review of the code.
 
 **Fix.** The `open` of an `execve` is refused for a file with a set-ID bit or capabilities. The kernel opens a device without asking, so a device's name is found only by a caller with `CAP_MKNOD`. For that the kernel keeps no name in a snapshot.
 
-Hiding the bits would break `cp -a`, and they can't be hidden from some users only, since all share the kernel's attributes. A second mount with `nosuid` would be missing from any bind mount that isn't recursive. An NFS client runs programs by itself, so this doesn't reach it.
+Hiding the bits would break `cp -a`, and they can't be hidden from some users only, since all share the kernel's attributes. A second mount with `nosuid` would be missing from any bind mount that isn't recursive.
 
-**Test.** The trials `removed-set-user-id-program-still-runs` and `snapshot-gives-no-privileges`.
+An NFS client runs programs and opens devices by itself. So a mount for NFS refuses to read such a program, and shows a device with mode 000. Refusing the `open` wouldn't do: Ganesha opens a file for its attributes.
 
-**Cost.** A request for each name of each path in a snapshot. Users can't `stat` a device there.
+**Test.** The trials `removed-set-user-id-program-still-runs`, `snapshot-gives-no-privileges` and `nfs-snapshot-gives-no-privileges`.
+
+**Cost.** A request for each name of each path in a snapshot. Users can't `stat` a device there. Neither kind can be restored by NFS.

@@ -18,4 +18,8 @@ It also believed the table's paths. A user who kept swapping the directory above
 
 **Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks. A rootless container that is given only a snapshot's directory can't read it.
 
-**An independent test of the fix** found F420: masks are followed on the live volume, so damage there closed a sound snapshot. Such a mask now goes by its path and name (`live-damage-closes-snapshots-beside-a-mask`). Following them still takes locks (`snapshot-reader-fences-a-paused-node`).
+**An independent test of the fix** found F420: masks are followed on the live volume, so damage there closed a sound snapshot. Such a mask now goes by its path and name (`live-damage-closes-snapshots-beside-a-mask`). Following them also took locks from a paused node, which lost its work. It is now a chore, so the reader waits for that node, for up to `absence_timeout` (`snapshot-reader-fences-a-paused-node`).
+
+It also found that a caller outside the mount's PID namespace passed all masks. We had taken it for one of the host's, but it can be a sibling container's, and nothing tells the two apart. It is now refused, as its searches always were (`sibling-container-passes-masks-in-a-snapshot`). That costs the host's programs the snapshots of a mount that runs in a container.
+
+A sandbox whose root is a snapshot's directory is still refused (`rootless-sandbox-cant-read-a-snapshot`). Its table is the same as that of a user who has left a mask behind.

@@ -4,8 +4,10 @@
 
 **Cause.** The look trusted each file's own `ctime`, and nothing was read back.
 
-**Fix.** In a directory that has changed, each entry's type, size and time are compared. Attributes are read back once set. **The immutable flag is still dropped:** snapshots don't show it, and the backup would have to lift it for each change.
+**Fix.** In a directory that has changed, each entry's type, size and time are compared. Attributes are read back once set.
 
-**Tests.** `backup-misses-swapped-directories`, `backup-changes-old-dates`. `backup-drops-the-immutable-flag` is expected to fail.
+The immutable flag was dropped too, since snapshots didn't show it. They do now, and the copy has an attribute for it. With the flag itself the backup would have to lift it for each change, an operator's `rm -r` would fail, and `cp -a` still wouldn't restore it. A backup that 0.2.0 made is walked once to add the attributes, if the volume has ever had the flag.
 
-**Cost.** A `stat` and a listing of attributes for each file that is copied.
+**Tests.** `backup-misses-swapped-directories`, `backup-changes-old-dates`, `backup-drops-the-immutable-flag`, `backup-follows-the-immutable-flag`.
+
+**Cost.** A `stat`, a listing of attributes, an `open` and an `ioctl` for each file that is copied.

@@ -6,6 +6,8 @@
 
 **Fix.** A file in the staging directory is locked too.
 
-**Tests.** `two-backups-at-once-onto-shoal`. The other half of this bug, that a released file's holes are filled, has `backup-fills-a-released-files-holes`.
+**Tests.** `two-backups-at-once-onto-shoal`.
+
+**The other half:** a released file's holes were filled, since its replica has them as zeros and `SEEK_HOLE` finds none. The backup now leaves out sectors of zeros in any file with fewer blocks than its size, as staging does (`backup-fills-a-released-files-holes`).
 
 **Cost.** None.

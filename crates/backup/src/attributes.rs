@@ -3,18 +3,20 @@
 //! Owner, mode and ACL can't be set in one step. So a file is closed to all before any of them changes.
 
 use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use rustix::buffer::spare_capacity;
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, XattrFlags};
+use rustix::fs::{AtFlags, CWD, IFlags, Timespec, Timestamps, XattrFlags};
 use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 
 use crate::marker;
 use crate::tree::Entry;
 
 const ACL: &[u8] = b"system.posix_acl_access";
+/// Stands for the immutable flag, which would keep the copy from being moved, replaced or removed.
+const IMMUTABLE: &[u8] = b"trusted.shoal.immutable";
 /// The destination has its own. XFS shows each ACL a second time, in its own form.
 const UNCOPIED_XATTRS: [&[u8]; 4] =
     [marker::XATTR.as_bytes(), b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
@@ -32,6 +34,34 @@ impl Entry {
         let names =
             names.split(|byte| *byte == 0).filter(|name| !name.is_empty() && !UNCOPIED_XATTRS.contains(name));
         names.map(|name| Ok((name.to_vec(), self.xattr(name)?))).collect()
+    }
+
+    /// `None` in a snapshot of a mount that has yet to be upgraded.
+    pub fn flags(&self) -> io::Result<Option<IFlags>> {
+        match rustix::fs::ioctl_getflags(File::open(self.path())?) {
+            Err(rustix::io::Errno::NOTTY) => Ok(None),
+            flags => Ok(Some(flags?)),
+        }
+    }
+
+    fn is_immutable(&self) -> io::Result<bool> {
+        Ok((self.status.is_file() || self.status.is_dir())
+            && self.flags()?.is_some_and(|flags| flags.contains(IFlags::IMMUTABLE)))
+    }
+
+    /// Those that a copy of this file must have.
+    fn wanted_xattrs(&self) -> io::Result<Xattrs> {
+        let mut wanted = self.xattrs()?;
+        wanted.extend(self.is_immutable()?.then(|| (IMMUTABLE.to_vec(), Vec::new())));
+        Ok(wanted)
+    }
+
+    /// For a copy that was made by a release which dropped the flag.
+    pub fn take_flag_of(&self, original: &Entry) -> io::Result<()> {
+        if original.is_immutable()? {
+            rustix::fs::setxattr(self.path(), IMMUTABLE, &[], XattrFlags::empty())?;
+        }
+        Ok(())
     }
 
     /// All that decides who may use it.
@@ -57,8 +87,10 @@ impl Entry {
     }
 
     /// The first that differs. Reading a file may change its `atime`, so that doesn't count.
-    pub fn lacked_attribute(&self, original: &Entry) -> io::Result<Option<&'static str>> {
-        self.lacked_of(original, &original.xattrs()?)
+    pub fn lacked_attribute(&self, original: &Entry, has_flags: bool) -> io::Result<Option<&'static str>> {
+        // A copy that an earlier release made lacks the flag, by no stranger's doing.
+        let is_older = !has_flags && self.xattr(IMMUTABLE).is_err();
+        self.lacked_of(original, &if is_older { original.xattrs()? } else { original.wanted_xattrs()? })
     }
 
     fn lacked_of(&self, original: &Entry, wanted: &Xattrs) -> io::Result<Option<&'static str>> {
@@ -94,7 +126,7 @@ impl Entry {
     /// In this order, since a new owner clears capabilities and set-ID bits, and the `mtime` shows that a file is finished.
     /// If its ACL can't be set it stays closed. Any other attribute that can't doesn't hold up the rest.
     pub fn take_attributes_of(&self, original: &Entry) -> io::Result<()> {
-        let (path, status, wanted) = (&self.path(), &original.status, original.xattrs()?);
+        let (path, status, wanted) = (&self.path(), &original.status, original.wanted_xattrs()?);
         let before = self.refreshed()?;
         if before.status.mode() & 0o7777 != 0 && before.access(&self.xattrs()?) != original.access(&wanted) {
             self.close()?;

@@ -276,15 +276,27 @@ impl<'a> Copier<'a> {
 
     fn fill(&self, copy: &Entry, original: &Entry) -> io::Result<()> {
         let file = File::options().write(true).open(copy.path())?;
+        // A released file's holes read as data. Its sectors of zeros become holes, as they do when it is staged.
+        let may_have_holes = original.status.blocks() * 512 < original.status.size();
+        let is_data = |sector: &[u8]| !may_have_holes || sector.iter().any(|byte| *byte != 0);
         self.each_piece(&File::open(original.path())?, original.status.size(), |offset, piece| {
             self.progress.bytes.fetch_add(piece.len() as u64, Relaxed);
-            file.write_all_at(piece, offset).map(|()| true)
+            let mut from = 0;
+            for run in Vec::from_iter(piece.chunks(SECTOR as usize).map(is_data)).chunk_by(bool::eq) {
+                let to = piece.len().min(from + run.len() * SECTOR as usize);
+                if run[0] {
+                    file.write_all_at(&piece[from..to], offset + from as u64)?;
+                }
+                from = to;
+            }
+            Ok(true)
         })?;
         file.set_len(original.status.size())
     }
 
     pub fn is_equal(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        Ok(copy.lacked_attribute(original)?.is_none() && self.has_contents_of(copy, original)?)
+        Ok(copy.lacked_attribute(original, self.marker.has_flags)?.is_none()
+            && self.has_contents_of(copy, original)?)
     }
 
     /// Equal sizes and times prove nothing, since programs can set those.

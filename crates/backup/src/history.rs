@@ -17,6 +17,9 @@ pub struct History {
     /// For how long the leader had led.
     #[serde(skip)]
     led_s: f64,
+    /// Some file has been made immutable.
+    #[serde(skip)]
+    pub has_flags: bool,
     last_commit: CommitNo,
     claims: Option<u64>,
     repairs: u64,
@@ -29,6 +32,7 @@ impl History {
         Self {
             time: (time.as_secs() as i64, time.subsec_nanos().into()),
             led_s: status.led_s,
+            has_flags: status.features.iter().any(|name| name == shoal_format::features::FLAGS),
             last_commit: status.last_commit,
             claims: status.lineage.0.claims,
             repairs: status.lineage.0.repairs,

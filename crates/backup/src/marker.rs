@@ -44,6 +44,9 @@ pub struct Marker {
     pub exceptions: Option<String>,
     /// As of the last complete run.
     pub history: Option<History>,
+    /// Every copy says whether its original is immutable. Release 0.2.0 drops both that and this.
+    #[serde(default)]
+    pub has_flags: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -142,6 +142,8 @@ impl Backup<'_> {
             self.marker.run = Some(Run { has_detached: true, ..run.clone() });
         }
         let mut again = Copier::new(self, source.tree(&run.snapshot)?, Exceptions::default())?;
+        let shows_flags = copier.original.top()?.flags()?.is_some();
+        let lacks_flags = shows_flags && update.is_some() && !self.marker.has_flags;
         self.marker.syncing(copy, || {
             let has_removed = pass(&copier, update.as_ref())?;
             if has_removed && copier.complaints.lock().lack_room() {
@@ -149,7 +151,7 @@ impl Backup<'_> {
                 copier = again;
                 pass(&copier, Some(&Update::new(&[], &before)))?;
             }
-            Ok(())
+            if lacks_flags && source.history()?.has_flags { copier.add_flags() } else { Ok(()) }
         })?;
 
         let mut complaints = copier.complaints.into_inner();
@@ -157,6 +159,7 @@ impl Backup<'_> {
             complaints.add(path, &reason.error());
         }
         let marker = &mut self.marker;
+        marker.has_flags = shows_flags;
         if is_surveyed || changes.is_none() {
             marker.verified = marker.next_tick(copy)?;
         }

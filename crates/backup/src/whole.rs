@@ -51,6 +51,22 @@ impl Copier<'_> {
         Ok(below)
     }
 
+    /// Gives the copies that no change has touched their originals' flags. Any that fails is compared by the next run.
+    pub fn add_flags(&self) -> io::Result<()> {
+        let add = |path: Vec<u8>| {
+            let is_dir = !self.is_excepted(&path)
+                && self.attempt(&path, || {
+                    let original = self.original.at(&path)?;
+                    self.copy.at(&path)?.take_flag_of(&original).map(|()| original.status.is_dir())
+                })?;
+            Ok(is_dir.then_some(path))
+        };
+        walk(vec![b".".to_vec()], |dir| {
+            let names = self.attempt(dir, || self.names_in(dir, &self.original.at(dir)?))?;
+            names.par_iter().map(|name| add(join(dir, name))).collect()
+        })
+    }
+
     /// For a copy that has been kept. A lost file is back once its original has the same contents, or later ones.
     fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
         match reason {

@@ -4,6 +4,7 @@ use rustix::fs::IFlags;
 use rustix::ioctl::opcode;
 use rustix::thread::CapabilitySet;
 use shoal_format::Ino;
+use shoal_format::snapshot::Problem;
 use shoal_node::{Error, Result};
 
 use crate::credentials::Thread;
@@ -22,6 +23,20 @@ pub fn is_ours(command: u32) -> bool {
     [GET, SET, GET_EXTENDED, SET_EXTENDED].contains(&command)
 }
 
+fn packet(command: u32, is_set: bool, len: usize) -> Vec<u8> {
+    let flag = if matches!(command, GET | SET) { IFlags::IMMUTABLE.bits() } else { EXTENDED_IMMUTABLE };
+    let mut packet = (flag * u32::from(is_set)).to_ne_bytes().to_vec();
+    packet.resize(len, 0);
+    packet
+}
+
+pub fn answer_in_snapshot(command: u32, is_set: bool, room: u32) -> Result<Vec<u8>> {
+    match command {
+        SET | SET_EXTENDED => Err(Problem::ReadOnly.into()),
+        _ => Ok(packet(command, is_set, room as usize)),
+    }
+}
+
 /// Gives the `room` bytes that the call copies out.
 pub async fn answer(
     mounted: &Mounted,
@@ -31,17 +46,11 @@ pub async fn answer(
     given: &[u8],
     room: u32,
 ) -> Result<Vec<u8>> {
-    let flag = if matches!(command, GET | SET) { IFlags::IMMUTABLE.bits() } else { EXTENDED_IMMUTABLE };
-    let packet = |is_set: bool, len: usize| {
-        let mut packet = (flag * u32::from(is_set)).to_ne_bytes().to_vec();
-        packet.resize(len, 0);
-        packet
-    };
     let is_set = mounted.node.is_immutable(ino).await?;
     if matches!(command, SET | SET_EXTENDED) {
         // The number of the older call says `long`, but its argument is an `int`.
         let given = if command == SET { given.get(..4).unwrap_or(given) } else { given };
-        let is_wanted = [is_set, !is_set].into_iter().find(|it| packet(*it, given.len()) == given);
+        let is_wanted = [is_set, !is_set].into_iter().find(|it| packet(command, *it, given.len()) == given);
         if is_wanted.ok_or(Error::Unsupported)? != is_set {
             // The kernel has checked this only if it saw a change, and another node may have made one since.
             let capabilities = Thread(asker.thread).capabilities();
@@ -52,5 +61,5 @@ pub async fn answer(
             mounted.commit_if_due().await?;
         }
     }
-    Ok(packet(is_set, room as usize))
+    Ok(packet(command, is_set, room as usize))
 }

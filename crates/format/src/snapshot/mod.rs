@@ -221,6 +221,12 @@ impl Snapshots {
         self.live().find(|snapshot| snapshot.name == name)
     }
 
+    /// Ids are given in order, so one that is missing after those of earlier times may be of a later one.
+    fn may_have_lost_one_made_since(&self, time: Timestamp) -> bool {
+        let earlier = self.all.iter().rfind(|it| it.created < time).map(|it| it.id).unwrap_or_default();
+        self.live().filter(|it| it.id > earlier).count() as u64 != self.last_id.0 - earlier.0
+    }
+
     /// The id for one more, if it may have this name.
     pub fn admit(&self, name: &str) -> Result<SnapshotId, Problem> {
         check_name(name)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_SNAPSHOTS;
+use super::{MAX_SNAPSHOTS, Maker, Snapshots};
 use crate::Timestamp;
 
 const WORDS: [(&str, &str); 3] = [("hourly", "1h"), ("daily", "1d"), ("weekly", "7d")];
@@ -27,9 +27,28 @@ pub struct Series {
 impl Series {
     /// The name of the snapshot for the period that holds `now`. Periods are counted from 1970, in UTC.
     pub fn name_at(&self, now: Timestamp) -> String {
-        let start = now.0 - now.0.rem_euclid(self.period.as_nanos() as i128);
-        let start = jiff::Timestamp::from_nanosecond(start).unwrap_or_default();
-        format!("{}-{}", self.label, start.strftime("%Y-%m-%dT%H%M%SZ"))
+        self.name_for(self.start_at(now))
+    }
+
+    /// The same, for a new leader. If an earlier one may have made this period's, and it has been deleted, then the
+    /// name has the present time. So no name comes back with later contents.
+    pub fn first_name_at(&self, now: Timestamp, list: &Snapshots) -> String {
+        let (start, maker) = (self.start_at(now), Maker::Schedule(self.label.clone()));
+        let usual = self.name_for(start);
+        match list.live().find(|it| it.maker == maker && it.name >= usual && it.name <= self.name_for(now)) {
+            Some(made) => made.name.clone(),
+            None if list.may_have_lost_one_made_since(start) => self.name_for(now),
+            None => usual,
+        }
+    }
+
+    fn start_at(&self, now: Timestamp) -> Timestamp {
+        Timestamp(now.0 - now.0.rem_euclid(self.period.as_nanos() as i128))
+    }
+
+    fn name_for(&self, time: Timestamp) -> String {
+        let time = jiff::Timestamp::from_nanosecond(time.0).unwrap_or_default();
+        format!("{}-{}", self.label, time.strftime("%Y-%m-%dT%H%M%SZ"))
     }
 
     fn parse(text: &str) -> Option<Self> {

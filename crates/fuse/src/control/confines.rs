@@ -36,8 +36,10 @@ pub async fn hidden_in(
 
 /// The masks on all the caller's mounts of the volume's root, through which it may have come to `.snapshots`.
 async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines> {
-    // One that we can't see is in an outer namespace, and so in no container of ours.
-    if asker.thread == 0 || asker.may_unmount() {
+    // One that we can't see may be in another container, with any masks.
+    if asker.thread == 0 {
+        return Err(Error::Denied);
+    } else if asker.may_unmount() {
         return Ok(Confines::whole_volume());
     }
     let reading = node.env().blocking(move || {

@@ -127,7 +127,7 @@ impl Snapshots {
             _ => (self.locate(dir).await?, name),
         };
         let Located { id, ref view, ino } = from;
-        let shown = from.show(match name {
+        let found = match name {
             b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), Generation(0))),
             b".." => view.find(view.parent(ino).await?).await?,
             b"." => view.find(ino).await?,
@@ -135,7 +135,8 @@ impl Snapshots {
                 let found = view.lookup(ino, name).await?;
                 self.check_lookup(asker, &from, name, &found).await.map(|()| found)?
             }
-        })?;
+        };
+        let shown = from.show(self.disarm(found))?;
         self.in_use.count_lookup(id).map(|()| (shown, Generation(id.0)))
     }
 
@@ -144,7 +145,15 @@ impl Snapshots {
             return Ok(attr_of_directory());
         }
         let file = self.locate(ino).await?;
-        file.show(file.view.stat(file.ino).await?)
+        file.show(self.disarm(file.view.stat(file.ino).await?))
+    }
+
+    async fn is_immutable(&self, ino: Ino) -> Result<bool> {
+        if ino == DIRECTORY {
+            return Ok(false);
+        }
+        let Located { view, ino, .. } = self.locate(ino).await?;
+        view.is_immutable(ino).await
     }
 
     async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {

@@ -12,7 +12,22 @@ use crate::owners::Asker;
 
 const CAPABILITIES_XATTR: &[u8] = b"security.capability";
 
+/// Number 0 is a whiteout.
+fn is_device(file: &Attr) -> bool {
+    matches!(file.file_type, FileType::CharDevice | FileType::BlockDevice) && file.rdev != 0
+}
+
 impl Snapshots {
+    /// An NFS client opens a device by its mode alone.
+    pub(super) fn disarm(&self, file: Attr) -> Attr {
+        if self.mounted.terms.options.nfs && is_device(&file) { Attr { mode: 0, ..file } } else { file }
+    }
+
+    /// An NFS client runs a program by reading it.
+    pub(super) async fn check_read(&self, ino: Ino) -> Result<()> {
+        if self.mounted.terms.options.nfs { self.check_run(ino).await } else { Ok(()) }
+    }
+
     /// Every path into a snapshot comes here name by name, since the kernel keeps none of those.
     pub(super) async fn check_lookup(
         &self,
@@ -21,10 +36,8 @@ impl Snapshots {
         name: &[u8],
         found: &Attr,
     ) -> Result<()> {
-        // The kernel opens a device without asking us. Number 0 is a whiteout.
-        let is_device =
-            matches!(found.file_type, FileType::CharDevice | FileType::BlockDevice) && found.rdev != 0;
-        if is_device && !asker.may_make_devices() && !asker.administers() {
+        // The kernel opens a device without asking us.
+        if is_device(found) && !asker.may_make_devices() && !asker.administers() {
             return Err(Error::Denied);
         }
         let is_hidden = |hidden: &Hidden| hidden.contains(dir.ino, name, found.ino);

@@ -122,6 +122,9 @@ impl Filesystem for Router {
             let asker = Asker::of(request);
             answer!(self, request, reply, |fs| Ok(control::answer_for_file(&fs.mounted.node, asker, (fs.mounted.device(), ino(top))).await),
                 |packet| reply.ioctl(0, &packet));
+        } else if is_ours(top) && crate::flags::is_ours(command) {
+            answer!(self, request, reply, |fs| crate::flags::answer_in_snapshot(command, fs.is_immutable(ino(top)).await?, room),
+                |packet| reply.ioctl(0, &packet));
         } else if is_ours(top) {
             self.control(request, ino(top), handle, command, packet.to_vec(), reply);
         } else if crate::flags::is_ours(command) {
@@ -171,6 +174,7 @@ impl Filesystem for Router {
         };
         read(file: INodeNo, by: FileHandle, offset: u64, len: u32, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData) [file] =>
             answer!(self, request, reply, |fs| {
+                fs.check_read(ino(file)).await?;
                 let Located { view, ino, .. } = fs.locate(ino(file)).await?;
                 view.read_parts(ino, offset, len as usize, shoal_node::Reader::Program).await
             }, |parts| send_parts(reply, &parts));

@@ -20,7 +20,7 @@ use shoal_format::{Ino, Key};
 
 use crate::fs::File;
 use crate::state::Core;
-use crate::txn::Effect;
+use crate::txn::{Effect, Urgency};
 use crate::{Caller, Covered, Error, Node, Result};
 
 const TOO_MANY: Error = Error::Invalid("too many other mounts lie on this one");
@@ -59,9 +59,10 @@ pub(crate) trait Names: Sync {
     fn entry(&self, key: &Key) -> impl Future<Output = Result<Option<Entry>>> + Send;
 }
 
+/// The caller hasn't asked for these names, so no silent node loses them.
 impl Names for Core {
     async fn entry(&self, key: &Key) -> Result<Option<Entry>> {
-        let reading = self.transact(Effect::Reads, |txn| {
+        let reading = self.transact_as(Urgency::Chore, Effect::Reads, |txn| {
             txn.lock(key.only(), Intent::Read)?;
             txn.decode(key, Entry::decode)
         });
@@ -90,7 +91,7 @@ async fn follow(names: &impl Names, from: Ino, path: &Path) -> Result<(Vec<Ino>,
 /// Whether any of these has a `ctime` that a recent rename could have given it.
 async fn may_have_moved(live: &Core, dirs: &[Ino]) -> Result<bool> {
     for &dir in dirs {
-        let reading = live.transact(Effect::Reads, |txn| {
+        let reading = live.transact_as(Urgency::Chore, Effect::Reads, |txn| {
             txn.state.locks.expect_directory(dir);
             let (found, now) = (File::find(txn, dir, Intent::Pass)?, txn.wall_time());
             Ok(found.is_none_or(|dir| dir.ctime.0.abs_diff(now.0) < Confines::SETTLING.as_nanos() as _))

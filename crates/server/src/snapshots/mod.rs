@@ -152,7 +152,12 @@ impl Snapshotter {
             self.env.sleep(self.settings.heartbeat).await;
         }
         // Each period is tried once, so that one which an operator deletes doesn't come back.
-        let mut tried = BTreeMap::new();
+        let (now, list) = (self.env.wall_time(), self.list());
+        let mut tried =
+            BTreeMap::from_iter(schedule.iter().map(|series| (&series.label, series.name_at(now))));
+        for series in schedule {
+            self.advance(series, series.first_name_at(now, &list)).await;
+        }
         loop {
             for series in schedule {
                 let name = series.name_at(self.env.wall_time());
