@@ -9,6 +9,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, IFlags, Timespec, Timestamps, XattrFlags};
+use rustix::io::Errno;
 use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 
 use crate::marker;
@@ -36,10 +37,10 @@ impl Entry {
         names.map(|name| Ok((name.to_vec(), self.xattr(name)?))).collect()
     }
 
-    /// `None` in a snapshot of a mount that has yet to be upgraded.
+    /// `None` if its file system shows none, as in a snapshot of a mount that has yet to be upgraded.
     pub fn flags(&self) -> io::Result<Option<IFlags>> {
         match rustix::fs::ioctl_getflags(File::open(self.path())?) {
-            Err(rustix::io::Errno::NOTTY) => Ok(None),
+            Err(Errno::NOTTY | Errno::NOTSUP) => Ok(None),
             flags => Ok(Some(flags?)),
         }
     }
@@ -71,6 +72,13 @@ impl Entry {
 
     pub fn has_access_of(&self, original: &Entry) -> io::Result<bool> {
         Ok(self.access(&self.xattrs()?) == original.access(&original.xattrs()?))
+    }
+
+    /// Times don't count.
+    pub fn has_all_attributes_of(&self, copy: &Entry) -> io::Result<bool> {
+        let (own, others) = (self.wanted_xattrs()?, copy.xattrs()?);
+        Ok(self.access(&own) == copy.access(&others)
+            && others.iter().all(|(name, value)| own.get(name) == Some(value)))
     }
 
     /// Whether this directory may keep some user from what is beneath it.
@@ -170,5 +178,5 @@ fn read_xattrs(
         let mut bytes = Vec::with_capacity(room);
         read(&mut bytes).map(|_| bytes)
     };
-    within(1024).or_else(|errno| if errno == rustix::io::Errno::RANGE { within(most) } else { Err(errno) })
+    within(1024).or_else(|errno| if errno == Errno::RANGE { within(most) } else { Err(errno) })
 }

@@ -21,7 +21,6 @@ pub struct History {
     #[serde(skip)]
     pub has_flags: bool,
     last_commit: CommitNo,
-    claims: Option<u64>,
     repairs: u64,
     is_damaged: bool,
 }
@@ -34,7 +33,6 @@ impl History {
             led_s: status.led_s,
             has_flags: status.features.iter().any(|name| name == shoal_format::features::FLAGS),
             last_commit: status.last_commit,
-            claims: status.lineage.0.claims,
             repairs: status.lineage.0.repairs,
             is_damaged: status.damage.iter().any(|damage| !damage.is_of_data()),
         }
@@ -45,11 +43,10 @@ impl History {
         self.is_damaged || earlier.map_or(self.repairs > 0, |it| it.is_damaged || it.repairs != self.repairs)
     }
 
-    /// For a volume that no longer has the snapshot of `earlier`. Where claims aren't counted, any new leader may follow one.
+    /// For a volume that no longer has the snapshot of `earlier`. Not every restore takes a claim, but each has a new leader.
     pub fn may_be_restored_since(&self, earlier: Option<&Self>) -> bool {
-        let Some(earlier) = earlier else { return self.claims != Some(0) };
+        let Some(earlier) = earlier else { return true };
         let seconds = (self.time.0 - earlier.time.0) as f64 + (self.time.1 - earlier.time.1) as f64 / 1e9;
-        self.last_commit < earlier.last_commit
-            || self.led_s < seconds && (self.claims.is_none() || self.claims != earlier.claims)
+        self.last_commit < earlier.last_commit || self.led_s < seconds
     }
 }

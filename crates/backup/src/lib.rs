@@ -11,6 +11,7 @@ mod complaints;
 mod copy;
 mod exceptions;
 mod history;
+mod kept_attributes;
 mod marker;
 mod remove;
 mod run;

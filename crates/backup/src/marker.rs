@@ -4,6 +4,7 @@
 
 use std::fs::{File, FileTimes};
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, SystemTime};
 
@@ -47,6 +48,8 @@ pub struct Marker {
     /// Every copy says whether its original is immutable. Release 0.2.0 drops both that and this.
     #[serde(default)]
     pub has_flags: bool,
+    /// The latest run's [`Source::home`].
+    pub home: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,12 +61,26 @@ pub struct Run {
     pub history: Option<History>,
 }
 
+/// The attribute's value.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Stored {
+    Plain(Marker),
+    /// Release 0.2.0 would forget the exceptions, and remove what is kept. It can't read this `id`, and prints it instead.
+    WithExceptions {
+        id: String,
+        marker: Marker,
+    },
+}
+
 impl Marker {
     /// Refuses a destination that is neither empty nor a backup of `source`. An empty one is marked.
     pub fn open(copy: &Tree, source: &Source) -> io::Result<Self> {
         let top = copy.top()?;
         let earlier = match top.xattr(XATTR.as_bytes()) {
-            Ok(text) => Some(serde_json::from_slice::<Self>(&text)?),
+            Ok(text) => match serde_json::from_slice(&text)? {
+                Stored::Plain(marker) | Stored::WithExceptions { marker, .. } => Some(marker),
+            },
             Err(Errno::NODATA) => None,
             Err(Errno::NOTSUP) => {
                 return Err(io::Error::new(
@@ -79,8 +96,8 @@ impl Marker {
             new.save(copy).map(|_| new)
         };
         match (earlier, top.names()?.is_empty()) {
-            (Some(own), true) if own.source == source.identity => new(own.id),
-            (Some(own), false) if own.source == source.identity => Ok(own),
+            (Some(own), true) if own.is_of(source) => new(own.id),
+            (Some(own), false) if own.is_of(source) => Ok(own),
             (_, true) => new(rand::random()),
             (Some(_), false) => {
                 refusal("it holds a backup of another volume or directory, or of another copy of this volume")
@@ -89,10 +106,25 @@ impl Marker {
         }
     }
 
+    /// A copy of a `shoal up` directory needs no claim, and so has its original's identity. One that was moved has left none behind.
+    fn is_of(&self, source: &Source) -> bool {
+        let is_elsewhere = |(former, present): (&String, &String)| {
+            Path::new(former).canonicalize().is_ok_and(|former| former != Path::new(present))
+        };
+        self.source == source.identity
+            && !self.home.as_ref().zip(source.home.as_ref()).is_some_and(is_elsewhere)
+    }
+
     /// Durably. Gives the present time.
     pub fn save(&self, copy: &Tree) -> io::Result<Time> {
         let top = File::open(copy.top()?.path())?;
-        let text = serde_json::to_vec(self)?;
+        let (id, marker) = ("only Shoal 0.3.0 or later can finish this backup".into(), self.clone());
+        let stored = if self.exceptions.is_some() {
+            Stored::WithExceptions { id, marker }
+        } else {
+            Stored::Plain(marker)
+        };
+        let text = serde_json::to_vec(&stored)?;
         let set = || rustix::fs::fsetxattr(&top, XATTR, &text, XattrFlags::empty());
         match set() {
             // The top's own tags share its room. They are set again as the run ends.
@@ -139,6 +171,16 @@ impl Marker {
             drop(working);
             outcome.and(syncer.join().expect("it doesn't panic"))
         })
+    }
+
+    /// An attempt that was killed hasn't said when it ended. So all that has changed since its run began counts as its work.
+    pub fn own_unfinished_run(&mut self, copy: &Tree) -> io::Result<()> {
+        if let Some(run) = &self.run {
+            let (began, now) = (run.began.unwrap_or(self.verified), self.next_tick(copy)?);
+            self.unverified.retain(|(from, _)| *from < began);
+            self.unverified.insert(0, (began, now));
+        }
+        Ok(())
     }
 
     /// Makes way for a new run.

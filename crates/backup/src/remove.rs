@@ -40,7 +40,9 @@ impl Copier<'_> {
     fn remove(&self, path: &[u8]) -> io::Result<()> {
         let Some(copy) = self.copy.find(path)? else { return Ok(()) };
         let foreign = (!self.marker.may_remove(&copy)).then_some(Reason::Foreign);
-        if let Some(reason) = self.known.covering(path).filter(Reason::keeps).or(foreign) {
+        if let Some(reason) = self.known.covering(path).filter(Reason::keeps).or(foreign)
+            && !self.are_attributes_back(path, &copy)?
+        {
             self.fail(path, reason, reason.error());
         } else if unless(ErrorKind::DirectoryNotEmpty, self.copy.place(path)?.remove())?.is_none() {
             let left = copy.names()?.into_iter().map(|name| join(path, &name));

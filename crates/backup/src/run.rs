@@ -23,6 +23,7 @@ pub struct Backup<'a> {
 impl Backup<'_> {
     /// Fails at its end if it leaves exceptions.
     pub fn run(mut self, &Options { quick, repair, .. }: &Options) -> io::Result<String> {
+        self.marker.own_unfinished_run(self.copy)?;
         let snapshots = self.source.snapshots()?;
         let Marker { equals, run, .. } = &self.marker;
         let needed = || equals.iter().chain(run.iter().map(|run| &run.snapshot));
@@ -73,6 +74,7 @@ impl Backup<'_> {
             history: Some(history),
         });
         self.marker.may_remove = !is_first;
+        self.marker.home = self.source.home.clone().or(self.marker.home.take());
         self.staging.tidy(self.marker.exceptions.as_deref())?;
         self.marker.exceptions = exceptions.save(self.staging)?;
         self.marker.save(self.copy)?;

@@ -35,6 +35,8 @@ pub struct Source {
     /// The directories above ours, up to that root, that keep some user out.
     pub barriers: Vec<Entry>,
     pub identity: Identity,
+    /// The directory of `shoal up` that has this mount, and its configuration.
+    pub home: Option<String>,
 }
 
 /// The paths beneath `dir` of each of these files.
@@ -72,7 +74,9 @@ impl Source {
             let dir = Tree::open(above)?.top()?;
             barriers.extend(dir.bars_anyone()?.then_some(dir));
         }
-        Ok(Self { top, root: root.into(), barriers, identity })
+        let home = shoal_fuse::s3_of(root).and_then(|file| file.parent()?.canonicalize().ok());
+        let home = home.filter(|home| root.starts_with(home)).map(|home| home.to_string_lossy().into());
+        Ok(Self { top, root: root.into(), barriers, identity, home })
     }
 
     pub fn shares_volume_with(&self, dir: &Path) -> bool {

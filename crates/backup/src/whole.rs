@@ -70,20 +70,21 @@ impl Copier<'_> {
     /// For a copy that has been kept. A lost file is back once its original has the same contents, or later ones.
     fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
         match reason {
-            Reason::Lost(_)
-                if copy.status.file_type() == original.status.file_type()
-                    && original.mtime() > copy.mtime() =>
-            {
-                Ok(true)
+            // Whatever its date, a version that is older than the last run is not the later one.
+            Reason::Lost(time) if original.ctime() >= time => {
+                let is_later =
+                    copy.status.file_type() == original.status.file_type() && original.mtime() > copy.mtime();
+                Ok(is_later || self.has_contents_of(copy, original)?)
             }
-            Reason::Lost(time) if original.ctime() >= time => self.has_contents_of(copy, original),
             _ => self.is_equal(copy, original),
         }
     }
 
     /// True for a directory that is to be filled.
     fn copy_one(&self, path: &[u8], original: &Entry, copy: Option<Entry>) -> io::Result<bool> {
-        if let Some(copy) = copy.filter(|copy| !(copy.status.is_dir() && original.status.is_dir())) {
+        if let Some(dir) = copy.as_ref().filter(|copy| copy.status.is_dir() && original.status.is_dir()) {
+            self.keep_attributes(path, dir, original)?;
+        } else if let Some(copy) = copy {
             let beneath = self.known.beneath(path).map(|(_, reason)| *reason);
             if let Some(reason) = self.known.covering(path).into_iter().chain(beneath).find(Reason::keeps)
                 && !self.is_superseded(reason, &copy, original)?

@@ -18,7 +18,6 @@ use shoal_node::{Attr, Error, FileType, Result};
 use super::Mounted;
 use super::replies::{GENERATION, NO_TIME};
 use crate::convert;
-use crate::listing::Listing;
 
 /// An unlisted link to an empty file. The packaged configuration includes it, so Ganesha starts on no other mount.
 const MARKER_NAME: &[u8] = b".made-by-shoal-mount--nfs";
@@ -87,12 +86,25 @@ impl Listed {
 
 impl Mounted {
     /// After each read of a directory.
-    pub fn note_listed(&self, thread: u32, (dir, handle): (Ino, FileHandle), listing: &Listing) {
+    pub fn note_listed(
+        &self,
+        thread: u32,
+        (dir, handle): (Ino, FileHandle),
+        names: impl Iterator<Item = impl AsRef<[u8]>>,
+    ) {
         if self.terms.options.nfs {
-            let names = listing.last_names().map(|name| (name.to_vec(), Fate::Listed)).collect();
+            let names = names.map(|name| (name.as_ref().to_vec(), Fate::Listed)).collect();
             self.listed.forget(handle);
             self.listed.0.lock().push(Batch { handle, dir, thread, names });
         }
+    }
+
+    /// Whether a name that `thread` has just listed leads to a ghost, whatever is there now.
+    pub fn is_ghost(&self, thread: u32, (dir, name): (Ino, &[u8])) -> bool {
+        let is_gone = |batch: &Batch| {
+            (batch.dir, batch.thread) == (dir, thread) && batch.names.get(name) == Some(&Fate::Gone)
+        };
+        self.listed.0.lock().iter().any(is_gone)
     }
 
     /// What to send in place of what a lookup has `found`, if anything.

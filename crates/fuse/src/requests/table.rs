@@ -421,7 +421,7 @@ impl Filesystem for Requests {
                 let open = fs.dir(handle)?;
                 let listing = &mut open.lock().await.listing;
                 listing.read(&fs.node, ino(dir), offset, &mut reply).await?;
-                fs.note_listed(thread, (ino(dir), handle), listing);
+                fs.note_listed(thread, (ino(dir), handle), listing.last_names());
                 Ok(())
             };
             unless_killed(fs.node.env(), thread, reading).await

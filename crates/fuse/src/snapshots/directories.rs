@@ -50,6 +50,7 @@ impl Directories {
 impl Snapshots {
     pub(super) async fn read_dir(
         &self,
+        thread: u32,
         dir: Ino,
         handle: FileHandle,
         offset: u64,
@@ -64,7 +65,9 @@ impl Snapshots {
         }
         if dir == DIRECTORY {
             let mut is_full = add(Ino::ROOT, DOTS, FileType::Directory, b"..");
-            for snapshot in &*self.mounted.node.known_snapshots().await? {
+            let all = self.mounted.node.known_snapshots().await?;
+            self.mounted.note_listed(thread, (dir, handle), all.iter().map(|it| &it.name));
+            for snapshot in &*all {
                 let (root, next) = (Prefix::of(snapshot.id).join(Ino::ROOT)?, DOTS + snapshot.id.0);
                 is_full = is_full || add(root, next, FileType::Directory, snapshot.name.as_bytes());
             }

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, Generation, ReplyEntry};
 use parking_lot::Mutex;
+use shoal_format::snapshot::Problem;
 use shoal_format::{Ino, SnapshotId, snapshot};
 use shoal_node::{Attr, Error, Node, Result};
 
@@ -26,6 +27,7 @@ pub use self::numbers::{Prefix, is_ours as is_in_snapshots};
 pub use self::router::Router;
 use crate::convert;
 use crate::mounted::Mounted;
+use crate::mounted::nfs::Substitute;
 use crate::owners::Asker;
 
 /// For how long the kernel may go by what it was told. Only that of a deleted snapshot ever runs out to any purpose.
@@ -117,6 +119,24 @@ impl Snapshots {
         let until = env.now() + FORGETTING;
         while is_taken() && env.now() < until {
             env.sleep(FORGETTING / 1000).await;
+        }
+    }
+
+    /// On a mount for NFS, a snapshot that is deleted between its listing and its lookup has a substitute.
+    async fn look_up_listed(
+        &self,
+        asker: Asker,
+        dir: Ino,
+        name: &[u8],
+    ) -> Result<Result<(FileAttr, Generation), Substitute>> {
+        let is_ghost = self.mounted.is_ghost(asker.thread, (dir, name));
+        match if is_ghost { Err(Error::NotFound) } else { self.lookup(asker, dir, name).await } {
+            Err(error @ (Error::NotFound | Error::Stale | Error::Snapshot(Problem::Deleted))) => self
+                .mounted
+                .substitute(asker.thread, (dir, name), &Err(Error::NotFound))
+                .map(Err)
+                .ok_or(error),
+            found => found.map(Ok),
         }
     }
 

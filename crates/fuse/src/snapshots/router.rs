@@ -142,8 +142,10 @@ impl Filesystem for Router {
                 return self.live.lookup(request, INodeNo::ROOT, ".".as_ref(), reply);
             }
             let (asker, name) = (Asker::of(request), name.as_bytes().to_vec());
-            answer!(self, request, reply, |fs| fs.lookup(asker, ino(dir), &name).await,
-                |(attr, generation)| reply.entry_with_ttls(&kept_for(ino(attr.ino)), &Default::default(), &attr, generation))
+            answer!(self, request, reply, |fs| fs.look_up_listed(asker, ino(dir), &name).await, |found| match found {
+                Ok((attr, generation)) => reply.entry_with_ttls(&kept_for(ino(attr.ino)), &Default::default(), &attr, generation),
+                Err(substitute) => substitute.send(reply),
+            })
         };
         forget(file: INodeNo, count: u64) [file] => self.snapshots.in_use.forget(ino(file), count);
         getattr(file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) [file] =>
@@ -198,8 +200,8 @@ impl Filesystem for Router {
                 Err(error) => reply.error(convert::errno(&error)),
             };
         readdir(dir: INodeNo, by: FileHandle, offset: u64, reply: ReplyDirectory) [dir] => {
-            let mut reply = reply;
-            answer!(self, request, reply, |fs| fs.read_dir(ino(dir), by, offset, &mut reply).await, |()| reply.ok())
+            let (mut reply, thread) = (reply, request.pid());
+            answer!(self, request, reply, |fs| fs.read_dir(thread, ino(dir), by, offset, &mut reply).await, |()| reply.ok())
         };
         releasedir(dir: INodeNo, by: FileHandle, flags: OpenFlags, reply: ReplyEmpty) [dir] => {
             self.snapshots.directories.close(by);
