@@ -334,6 +334,7 @@ impl Delta {
         let is_modified = contents
             || has_new_time
             || (old.mode, old.uid, old.gid, old.atime) != (new.mode, new.uid, new.gid, new.atime)
+            || old.is_immutable() != new.is_immutable()
             || has_new_xattrs && !may_be_cut;
         is_modified.then_some(contents)
     }
