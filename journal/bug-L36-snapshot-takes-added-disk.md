@@ -14,3 +14,5 @@ What an earlier build recorded proves nothing, so such a cluster moves once.
 **Cost.** A cluster gets new addresses, and its added disks must be named once: if its directory is renamed while it is stopped, at its first start by this build, and if a device with no name gets another number.
 
 **Still open, and no fix is possible:** a snapshot that has its original's device name too, as that of a whole machine has. It is the same to the last byte that `up` can read. The trial `snapshot-under-the-same-name` is expected to fail.
+
+**Format 7** kept no notes, so its backup was served on machines that had never seen the volume (`old-disk-of-format-7`). Such a disk now stays closed until `shoal claim latest`. That costs one command in an upgrade, and the trials that upgrade such a volume by hand give it.

@@ -10,3 +10,8 @@ The manual called these limits. Each now has a trial that is expected to fail. N
 | D33 | `lease-ignores-another-node` | A write lease is granted on a file that another node has open | None is known. FUSE passes on neither leases nor watches |
 | D34 | `allocated-room-is-taken` | A write after `posix_fallocate` gets `ENOSPC` | A ledger of reserved space would cover the first write. Every overwrite needs new sectors |
 | D35 | `description-locks-get-a-false-deadlock` | A description lock gets `EDEADLK`, where ext4 waits | The request doesn't say which kind of lock it is. The node could read the call of a program that it can see |
+
+## D30's last second
+
+The leader now syncs its note before it acknowledges a batch, beside the receipt's flush. It is on the roster, and every member must vouch, so its note alone is enough. The test is `a_leaders_last_note_outlasts_a_loss_of_power`.
+Each sync waits for one flush of the leader's own disk. A leader steps aside if that takes 5 s.

@@ -9,3 +9,11 @@
 **Test.** The trials `ceph-restoring-a-copy-closes-the-original` and `restoring-a-copy-as-advised`.
 
 **Cost.** To promote a copy, the claim's configuration must no longer have `copy`.
+
+## A store's refusal
+
+**How it showed.** An independent test of the fix rolled a copy's store back beneath a mount. The status advised `claim restore` without `--copy`.
+
+**Cause and fix.** That refusal is a bare code, so the client didn't know whose disk it was. It now asks again as a witness, which is told. The advice for a journal that is cut short had the same gap, by reading.
+
+**Test.** The trial `advice-for-a-copy-lacks-its-name`.

@@ -9,3 +9,13 @@
 **Test.** The trials `copy-by-a-linked-parent-is-the-original` and `drill-on-a-bind-mounted-store`.
 
 **Cost.** One more small file, which earlier releases ignore. It protects neither a block device, nor a disk that this release hasn't yet served.
+
+## Devices, and disks of 0.2.0
+
+**How it showed.** A review of the code suspected both, and trials showed them.
+
+**Fix.** A block device has the same mark in its header, with the device's lasting name. A copy of a `shoal up` directory also compares its disks with those at its original's path, which needs no mark.
+
+**Test.** The trials `drill-on-the-originals-device` and `drill-on-the-last-releases-cluster`.
+
+**Still open, and no fix is possible:** a store that is started by hand on a second path to a disk that only 0.2.0 has served (`drill-on-the-last-releases-directory`). No byte of that disk or its witnesses says where it was, and a snapshot has the same inodes and times. Refusing all such disks would refuse every backup from 0.2.0.

@@ -9,3 +9,13 @@
 **Test.** The trials `full-volume-cant-delete-during-a-removal` and `stores-lost-on-a-full-volume-during-a-removal`.
 
 **Cost.** `df` drops by the whole disk as its removal begins. The move itself takes space as files do, so on a full volume it still waits for room.
+
+## The move couldn't use its own room
+
+**How it showed.** An independent test of that fix filled the volume, and the removal waited for good.
+
+**Fix.** Nodes borrow for a move as they do for a deletion. The leader hands out work only while all that is left fits with the reserve untouched, so the reserve isn't spent. Files can overrun their share a little, which would stall the last steps. So they leave half a reserve more until the disk is empty.
+
+**Test.** The trial `removal-cant-use-the-room-kept-for-it`.
+
+**Cost.** During a removal, files get up to 256 MiB less.

@@ -9,3 +9,13 @@
 **Test.** The trials `restore-revives-a-revoked-key` and `revoke-misses-a-key-issued-since-the-backup`.
 
 **Cost.** A restore beside none of the former witnesses still has only the backup's list. After any claim, repeating `revoke` succeeds only by the key's id.
+
+## A restore that leaves no sign
+
+**How it showed.** An independent test of that fix restored on new machines. `revoke NAME` exited with 0, and a later key of that name still mounted.
+
+**Fix.** Once a disk has been restored or claimed as a copy, revoking by name revokes the listed key and exits with 1. The disk's past shows that, since such a claim changes its id. After 256 restarts any claim counts. Revoking every key of a name was rejected: certificates have no time of issue, so the name could never be used again.
+
+**Test.** The trial `revoke-misses-a-later-key-on-new-machines`.
+
+**Cost.** On such a volume, scripts must revoke by id.

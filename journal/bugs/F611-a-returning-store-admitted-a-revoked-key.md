@@ -9,3 +9,11 @@
 **Test.** The trial `returning-store-admits-a-revoked-key`.
 
 **Cost.** Further stores dial the first. If that doesn't answer within 2 s, the key is admitted until it or a leader does.
+
+## While the first store is down too
+
+**How it showed.** The trial `store-admits-a-revoked-key-while-the-first-is-down` read the disk after those 2 s.
+
+**Fix.** The store refuses other machines' keys until the first has answered, and says why. It also asks at each address in its configuration, or a moved first disk would leave nobody able to lead. It took any disk of the volume for the first, itself included; now it looks at the label.
+
+**Cost.** If the first store moves while a further one is down, that needs the new address under `stores`, or a leader with the cluster's key.

@@ -9,3 +9,11 @@
 **Test.** The trials `half-copied-device-is-served` and `ceph-claim-takes-half-a-copy`.
 
 **Cost.** New disks are one sector smaller. It doesn't protect an image that an earlier release labelled, or a device that one filled to its end, nor against a copier that writes the end first.
+
+## Disks of 0.2.0
+
+**Fix.** `shoal upgrade` marks their ends. An image grows by a sector. A full device can't, so its last sector moves into the header, and 0.2.0 refuses it from then on.
+
+**Test.** The trials `half-copied-device-of-the-last-release` and `ceph-half-a-copy-of-the-last-releases-image`, and `a_full_block_device_keeps_its_last_sector_when_it_gets_a_tail`.
+
+**Still open:** a copy from before that command (`ceph-half-a-copy-from-before-the-upgrade`). Zeros at its end may be free space or a file's data, so only reading every block against its checksum would tell, and that would also refuse any volume with one bad sector.

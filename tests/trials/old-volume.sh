@@ -9,15 +9,12 @@ start() { pids+=("$("$S" "${@:2}" -d --log-file "$1.log")") || exit 2; }
 # Mounts the archive $1 at mnt. Further arguments are the server's.
 serve_old() {
     cd "$top" && tar -xf "$here/../../crates/cli/tests/volumes/$1.tar.xz" && mkdir mnt || exit 2
-    local format; format=$(od -An -tu4 -N4 -j2097160 disk0/chunk-0000)
     start store store --no-tls --disk disk0 --state-dir "$top/store-state" --listen 127.0.0.1:7000
     start server server "${flags[@]}" --listen 127.0.0.1:7001 --set server_threads=2 "${@:2}"
     server=${pids[-1]}
-    # The archive has no state directories, which only format 7 can do without.
-    if ((format > 7)); then
-        [[ $("$S" status "${flags[@]}" 2>&1) == *'shoal claim latest'* ]] || wrong "it is served with neither notes nor a claim"
-        "$S" claim latest "${flags[@]}" > /dev/null || wrong "the claim is refused"
-    fi
+    # The archive has no state directories.
+    [[ $("$S" status "${flags[@]}" 2>&1) == *'shoal claim latest'* ]] || wrong "it is served with neither notes nor a claim"
+    "$S" claim latest "${flags[@]}" > /dev/null || wrong "the claim is refused"
     start node mount mnt "${flags[@]}"
 }
 

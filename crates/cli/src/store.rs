@@ -69,11 +69,11 @@ impl Store {
         }
         if let Some(original) = config.copy.as_ref().and_then(|copy| Original::behind(&self.disk, copy)) {
             bail!(
-                "{} leads to {}, and is no copy; copy the disk with `cp -aL --sparse=always`. \
-                 If its volume no longer needs it, delete its file `{}`",
+                "{} leads to {}, and is no copy; copy the disk with `cp -aL --sparse=always`, or `dd`. \
+                 If its volume no longer needs it: {}",
                 self.disk.display(),
                 original.display(),
-                Original::FILE
+                Original::remedy(&self.disk)
             );
         }
         let mut daemon = Daemon::start("store", &self.daemon)?;
@@ -83,6 +83,7 @@ impl Store {
             let store = shoal_store::Store::with_roster(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
             config.copy.iter().for_each(|name| store.declare_copy(name));
+            store.list_stores(&config.stores);
             let witness = state_dir::witness(
                 &env,
                 Role::Store,
@@ -145,7 +146,7 @@ impl Store {
 
 async fn mark_once_led(env: Env, store: shoal_store::Store, disk: PathBuf) {
     // A backup may take the directory's path meanwhile.
-    let Some(dir) = disk.is_dir().then(|| File::open(&disk).ok()).flatten() else { return };
+    let Ok(dir) = File::open(&disk) else { return };
     let (copy, given) = (store.until_led().await, disk.clone());
     let mark = move || {
         let path = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));

@@ -25,6 +25,7 @@ use futures::future::select;
 use nix::unistd::{getegid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::witness::Labelled;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
@@ -161,7 +162,15 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
         }
     };
     {
-        let closed = async { Err(anyhow!(stays_closed(env, devices).await)) };
+        let closed = async {
+            let why = stays_closed(env, devices).await;
+            // A server exits for this before it has vouched, so the disk would seem only to wait for that server.
+            Err(anyhow!(
+                why_mismatched(env, devices, settings.leader_timeout)
+                    .await
+                    .map_or_else(|| why.clone(), |first| format!("{first}. Besides, {why}"))
+            ))
+        };
         let (asking, closed) = (std::pin::pin!(asking), std::pin::pin!(closed));
         let mut asking = select(asking, closed).map(|first| first.factor_first().0);
         // The names of the stores and of the leader may take five seconds each.
@@ -183,16 +192,22 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
             device.name()
         );
     }
-    if let Some(store) = silent_added_store(env, devices, settings.leader_timeout).await {
-        bail!(
-            "the store at {store} doesn't answer, and no leader does; a server can't lead without every disk"
-        );
+    if let Some(why) = why_none_can_lead(env, devices, settings.leader_timeout).await {
+        bail!(why);
     }
     bail!("can't reach a leader: {why}; check that a `shoal server` is running")
 }
 
 async fn why_closed(devices: &[Arc<dyn Device>]) -> Option<String> {
     Labelled::first(devices).await.ok()?.why_closed().await.ok()?
+}
+
+/// If the disks aren't of one moment.
+async fn why_mismatched(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Option<String> {
+    let checking =
+        async { refuse_old_disks(&Volume::open(devices, Access::Observer, 0).await.ok()?).await.err() };
+    let shoal_disk::Error::Volume(why) = env.timeout(patience, checking).await.ok()?? else { return None };
+    Some(why)
 }
 
 /// Resolves, with the reason, if the first disk is closed for longer than its store's restart explains.
@@ -207,18 +222,23 @@ async fn stays_closed(env: &Env, devices: &[Arc<dyn Device>]) -> String {
     }
 }
 
-/// Where the first of the added disks that can't be reached was last known to be.
-async fn silent_added_store(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Option<String> {
+/// Makes the checks that a server does as it starts. One that failed them has exited, and can't be asked.
+async fn why_none_can_lead(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Option<String> {
     let volume = env.timeout(patience, Volume::open(devices, Access::Observer, 0)).await.ok()?.ok()?;
-    loop {
-        let signpost = env.timeout(patience, volume.signpost()).await.ok()?.ok()??;
+    while let Some(signpost) = env.timeout(patience, volume.signpost()).await.ok()?.ok()? {
         let _ = env.look_up(&signpost.address).await;
         match env.timeout(patience, volume.reach(signpost.label.index)).await {
             Ok(Ok(_)) => {}
-            Ok(Err(shoal_disk::Error::Unreachable { .. })) | Err(_) => return Some(signpost.address),
-            Ok(Err(_)) => return None,
+            Ok(Err(shoal_disk::Error::Unreachable { .. })) | Err(_) => {
+                return Some(format!(
+                    "the store at {} doesn't answer, and no leader does; a server can't lead without every disk",
+                    signpost.address
+                ));
+            }
+            Ok(Err(why)) => return Some(why.to_string()),
         }
     }
+    Some(env.timeout(patience, refuse_old_disks(&volume)).await.ok()?.err()?.to_string())
 }
 
 /// With errors of one line.

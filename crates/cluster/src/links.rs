@@ -1,16 +1,19 @@
 //! Tells a copy of a disk's directory from one that still leads to the original's files.
 
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shoal_format::limits::SECTOR;
+use shoal_store::BlockDevice;
 
 use crate::config::read_toml;
 use crate::identity;
 
-/// Kept in a disk's directory: how that was last served. A link above the directory, or a bind mount, leaves its identity
-/// the same. A true copy has another.
+/// Kept in a disk's directory, or on its device: how that was last served. A link to it or above it, or a bind mount,
+/// leaves its identity the same. A true copy has another.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Original {
     identity: String,
@@ -20,19 +23,27 @@ pub struct Original {
 }
 
 impl Original {
-    pub const FILE: &str = "original";
+    const FILE: &str = "original";
 
     /// For a disk that a leader is using, as part of this copy or of the volume. It was opened by `path`, and is now at `dir`.
     pub fn mark(dir: &Path, path: &Path, copy: Option<String>) -> anyhow::Result<()> {
         let mark = Self { identity: identity::of(dir)?, path: std::path::absolute(path)?, copy };
         if Self::at(dir).as_ref() != Some(&mark) {
+            let mut text = toml::to_string(&mark)?.into_bytes();
+            if BlockDevice::is_at(dir) {
+                text.resize(SECTOR as usize, 0);
+                let device = crate::files().write(true).open(dir)?;
+                return Ok(device
+                    .write_all_at(&text, BlockDevice::MARK_OFFSET)
+                    .and_then(|()| device.sync_data())?);
+            }
             let mut file = crate::files()
                 .mode(0o600)
                 .write(true)
                 .create(true)
                 .truncate(true)
                 .open(dir.join(Self::FILE))?;
-            file.write_all(toml::to_string(&mark)?.as_bytes())?;
+            file.write_all(&text)?;
             file.sync_all()?;
         }
         Ok(())
@@ -40,8 +51,26 @@ impl Original {
 
     /// `None` unless this very directory has been marked.
     pub fn at(dir: &Path) -> Option<Self> {
-        let mark: Self = read_toml(&dir.join(Self::FILE)).ok()?;
+        let mark: Self = if BlockDevice::is_at(dir) {
+            let mut sector = [0; SECTOR as usize];
+            File::open(dir).ok()?.read_exact_at(&mut sector, BlockDevice::MARK_OFFSET).ok()?;
+            toml::from_str(str::from_utf8(&sector).ok()?.trim_end_matches('\0')).ok()?
+        } else {
+            read_toml(&dir.join(Self::FILE)).ok()?
+        };
         (mark.identity == identity::of(dir).ok()?).then_some(mark)
+    }
+
+    /// The command that takes the mark off.
+    pub fn remedy(dir: &Path) -> String {
+        match BlockDevice::is_at(dir) {
+            true => format!(
+                "dd if=/dev/zero of={} bs=4K seek={} count=1",
+                dir.display(),
+                BlockDevice::MARK_OFFSET / SECTOR
+            ),
+            false => format!("rm {}", dir.join(Self::FILE).display()),
+        }
     }
 
     /// The path of another line's disk, if `dir` is only a second way to it. At the very same path, the operator's word

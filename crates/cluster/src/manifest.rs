@@ -152,6 +152,13 @@ impl Site {
         self.lock.as_ref().is_some_and(|lock| !identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock))
     }
 
+    /// Whether `file`, in a copy at `dir`, is the very one that the original has.
+    pub fn shares(&self, dir: &Path, file: &Path) -> bool {
+        let original = self.path.as_ref().map(Path::new).filter(|original| *original != dir);
+        let theirs = original.zip(file.strip_prefix(dir).ok()).map(|(original, rest)| original.join(rest));
+        theirs.and_then(|it| identity::of(&it).ok()).is_some_and(|it| identity::of(file).ok() == Some(it))
+    }
+
     pub fn is_of_earlier_release(&self) -> bool {
         self.lock.is_none()
     }

@@ -211,7 +211,9 @@ impl Cluster {
         }
         if site.is_copied_to(dir)
             && matches!(kind, None | Some(ClaimKind::Copy(_)))
-            && let Some(disk) = (0..stores).map(|n| old.disk(n)).find(|it| crate::Original::at(it).is_some())
+            && let Some(disk) = (0..stores)
+                .map(|n| old.disk(n))
+                .find(|it| crate::Original::at(it).is_some() || site.shares(dir, it))
         {
             bail!(
                 "the cluster was copied, but {} is still its original's disk. \

@@ -5,6 +5,7 @@ use shoal_format::features::{Outdated, UnknownFeature};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
+use shoal_format::witness::{Fork, advice_for};
 use shoal_format::{Malformed, Ptr};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -37,12 +38,12 @@ pub enum Error {
     UnknownFeature(#[from] UnknownFeature),
     #[error(transparent)]
     Outdated(#[from] Outdated),
-    /// Somebody has heard of more of the journal than the disks have.
+    /// Somebody has heard of more of the journal than the disks have. They belong to this copy, if to any.
     #[error(
         "the journal batch at {} was acknowledged, and no trace of it is left; restore the volume's disks, \
-         or give up the last syncs: shoal claim restore", .0.0
+         or give up the last syncs: {}", .0.0, advice_for(.1.as_ref(), "shoal claim restore".into())
     )]
-    CutShort(JournalPos),
+    CutShort(JournalPos, Option<Fork>),
     /// A witness's own fault, which says nothing of the disk.
     #[error("{0}")]
     Notes(String),

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_format::machine_keys::KeyId;
+use shoal_format::note::Note;
 use shoal_format::release::Release;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
@@ -104,7 +105,7 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// For the leader: has the disk's store refuse these keys, durably. Gives all that it refuses.
+    /// For the leader: has the disk's store refuse these keys, durably. Gives all that it refuses. Anybody may give none.
     async fn revoke(&self, _: &[KeyId]) -> Result<Vec<KeyId>> {
         Ok(Vec::new())
     }
@@ -174,6 +175,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// For the leader of an upgraded volume: has the end of a disk from an earlier release give away a copy that was cut short.
+    async fn mark_end(&self, _: &Label) -> Result<()> {
+        Ok(())
+    }
+
     /// Gives a witness's report, if any, and returns the roll call, unless the disk has no roster. After a report it first waits
     /// a moment for the round to change.
     async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
@@ -198,6 +204,12 @@ pub trait Disk: Send + Sync {
     /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given it before the first is.
     async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
         Err(Error::Failed { disk: self.name().into(), why: "it takes no claims".into() })
+    }
+
+    /// For the first disk: gives the note in which the last claim said which further disks it took, after replacing
+    /// that with `new`, if there is one. It is kept beside the disk, since only a leader may write on that.
+    async fn note_of_claim(&self, _new: Option<Note>) -> Result<Option<Note>> {
+        Ok(None)
     }
 
     /// For a further disk that a claim has replaced: nobody may use it until it is restored in turn.

@@ -53,6 +53,24 @@ impl Notes {
         Ok(notes)
     }
 
+    /// Fails if a further disk isn't the one that the last claim took. A disk and its copy have the same notes, until a
+    /// leader has written the next.
+    pub(crate) async fn require_claimed(&self, volume: &Volume) -> Result<()> {
+        let is_last = |note: &Note| Some(&note.serial) == self.serials[0].iter().max();
+        let Some(note) = volume.arbiter().note_of_claim(None).await?.filter(is_last) else { return Ok(()) };
+        for (index, progress) in demands(volume.id(), &[note])? {
+            let disk = volume.reach(index).await?;
+            if !disk.has_reached(progress).await? {
+                return Err(Error::Volume(format!(
+                    "disk {index} of the volume, at {}, is an old copy: the last claim took another in its place. \
+                     If the disk has moved, list its new address under `stores`",
+                    disk.name()
+                )));
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
@@ -95,6 +113,12 @@ pub(crate) async fn require_together(disks: &[(&dyn Disk, &Label)]) -> Result<()
         }
     }
     Ok(())
+}
+
+/// For a claim, which has taken the further disks with this `progress`, by index.
+pub(crate) async fn of_claim(first: &dyn Disk, label: &Label, progress: Vec<Progress>) -> Result<Note> {
+    let ([one, other], _) = read_disk(first, label).await?;
+    Ok(Note { serial: one.max(other), journal: JournalPos::default(), progress, batch: Vec::new() })
 }
 
 /// Fails unless the disk with each index has reached that progress. Those that aren't open are left out.

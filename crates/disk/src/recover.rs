@@ -86,14 +86,16 @@ pub async fn recover_from(volume: &Volume, head_start: Option<HeadStart>) -> Res
 /// Fails if a disk is old, as recovery would, but reads little, and may run beside a leader. It is for a server
 /// that has yet to take the lead, which changes the disks' records of who leads.
 pub async fn refuse_old_disks(observer: &Volume) -> Result<()> {
-    refuse_old_among(&observer.reopen(Access::Observer, 0).await?).await
+    let volume = &observer.reopen(Access::Observer, 0).await?;
+    refuse_old_among(volume).await?.require_claimed(volume).await
 }
 
-/// The same, through handles that the caller has opened.
-pub(crate) async fn refuse_old_among(volume: &Volume) -> Result<()> {
-    let mut pos = Notes::verified(volume).await?.journal();
+/// The same, through handles that the caller has opened, and whichever of them the last claim took.
+pub(crate) async fn refuse_old_among(volume: &Volume) -> Result<Notes> {
+    let notes = Notes::verified(volume).await?;
+    let mut pos = notes.journal();
     if volume.disks().count() == 1 {
-        return Ok(());
+        return Ok(notes);
     }
     let to_horizon = read_horizon(volume).await?.map_or(u64::MAX, |horizon| horizon.0.saturating_sub(pos.0));
     let copies = JournalCopy::read_both(volume, pos, to_horizon).await?;
@@ -102,7 +104,7 @@ pub(crate) async fn refuse_old_among(volume: &Volume) -> Result<()> {
         progress = batch.progress()?;
         pos.0 += batch.len;
     }
-    notes::require(volume, progress.into_iter().enumerate()).await
+    notes::require(volume, progress.into_iter().enumerate()).await.map(|()| notes)
 }
 
 async fn read_horizon(volume: &Volume) -> Result<Option<JournalPos>> {
@@ -126,6 +128,7 @@ async fn recover_up_to(
     }
     // First, since an old disk may lack the checkpoint, or name one that is gone.
     let notes = Notes::verified(volume).await?;
+    notes.require_claimed(volume).await?;
     let places =
         volume.labels().flat_map(|label| LABEL_OFFSETS.map(|at| (label, DiskAddr::new(label.index, at))));
     let places = Vec::from_iter(places);
@@ -212,7 +215,7 @@ async fn recover_up_to(
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
     if written.is_some_and(|written| written.is_beyond(volume.id(), pos)) {
-        return Err(Error::CutShort(pos));
+        return Err(Error::CutShort(pos, volume.arbiter().copy()));
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));

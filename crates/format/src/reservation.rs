@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
 use crate::machine_keys::KeyId;
+use crate::note::Note;
 use crate::release::{Release, Since};
 use crate::witness::{Claim, Fork, Report, RollCall};
 use crate::{Incarnation, Term, VolumeId};
@@ -148,6 +149,22 @@ pub enum Unwelcome {
          start its store without --copy"
     )]
     UnclaimedCopy,
+    /// Likewise.
+    #[error(
+        "it admits no machine's key until the first disk's store has told it which are revoked. Start that store. \
+         If that has moved, list it under `stores` in this store's configuration file, and restart this one"
+    )]
+    AwaitsRevocations,
+}
+
+impl Unwelcome {
+    #[must_use]
+    pub fn in_protocol(self, protocol: u32) -> Self {
+        match self {
+            Self::UnclaimedCopy | Self::AwaitsRevocations if protocol < 17 => Self::Closed,
+            known => known,
+        }
+    }
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.
@@ -194,6 +211,10 @@ pub enum Control {
     FirstStore(String),
     /// Asks to be the only one who claims this first disk, for as long as the connection lasts. Since protocol 17.
     TakeTurnToClaim,
+    /// To a first disk: how far each disk had come that a claim has taken. With none, it only asks. Since protocol 17.
+    Claimed(Option<Note>),
+    /// From the leader of an upgraded volume: have the disk's end give away a copy that was cut short. Since protocol 17.
+    MarkEnd,
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -209,6 +230,8 @@ pub struct Answer {
     pub call: Option<Box<RollCall>>,
     /// For [`Control::Revoke`]: all the keys that the store refuses.
     pub revoked: Vec<KeyId>,
+    /// For [`Control::Claimed`].
+    pub claimed: Since<17, Option<Note>>,
 }
 
 /// What all clients together have asked of a store since it started.

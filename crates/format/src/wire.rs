@@ -797,6 +797,8 @@ pub struct News {
     pub removal: crate::removal::RemovalNews,
     pub newest_snapshot: Option<SnapshotId>,
     pub quotas: crate::quota::Bulletin,
+    /// How many keys are revoked. The first disk says which.
+    pub revoked: crate::release::Since<17, usize>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

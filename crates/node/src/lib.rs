@@ -32,6 +32,7 @@ mod orphans;
 mod pacing;
 mod quotas;
 mod repair;
+mod revoked;
 mod rings;
 mod search;
 mod session;
@@ -85,7 +86,7 @@ pub use shoal_format::wire::{Aim, Use};
 #[derive(Clone)]
 pub struct Node {
     core: Arc<Core>,
-    _tasks: Arc<Mutex<[Task<()>; 5]>>,
+    _tasks: Arc<Mutex<[Task<()>; 6]>>,
     /// This copy is an [`InPlace`]'s, and makes the pieces of its change.
     is_in_place: bool,
 }
@@ -105,6 +106,7 @@ impl Node {
             env.start(Lane::Prompt, session::keep_house(core.clone())),
             env.start(Lane::Bulk, commit::run(core.clone())),
             env.start(Lane::Bulk, moving::run(core.clone())),
+            env.start(Lane::Bulk, revoked::follow(core.clone())),
             env.start(Lane::Bulk, orphans::run(core.clone())),
         ];
         let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)), is_in_place: false };

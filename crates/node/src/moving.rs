@@ -75,7 +75,7 @@ async fn move_span(core: &Core, key: &Key, disk: usize) -> Result<()> {
     let bytes = read.len() as u64 * SECTOR;
     let rewrite = |txn: &mut Txn| {
         let mut span = locked_span(txn, key)?;
-        if txn.state.purse.spare_data(Effect::Adds, 0) < bytes {
+        if txn.state.purse.spare_data(Effect::Tidies, 0) < bytes {
             return Ok(false);
         }
         for (FileSector { number, ptr, .. }, contents) in &read {
@@ -94,8 +94,9 @@ async fn move_span(core: &Core, key: &Key, disk: usize) -> Result<()> {
         while core.with(|state| state.has_data_space_on_leaving_disk())? {
             core.env.sleep(core.settings.heartbeat).await;
         }
-        // Apart, since a chore that lacked space would be lent the reserve.
-        core.transact_as(Urgency::Chore, Effect::Adds, |txn| txn.reserve_sectors(read.len() as u64)).await?;
+        // It may borrow the room that is kept from files. The leader hands out spans only while that is there.
+        core.transact_as(Urgency::Chore, Effect::Tidies, |txn| txn.reserve_sectors(read.len() as u64))
+            .await?;
         if core.transact_as(Urgency::Chore, Effect::Tidies, rewrite).await? {
             core.env.marks().add(Mark::BytesMoved, bytes);
             break;

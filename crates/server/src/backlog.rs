@@ -143,7 +143,7 @@ impl Backlog {
             pressure: self.pressure(&published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes() + budget.idle())
-                .saturating_sub(reserve + budget.owed() + budget.sizes.stranded + budget.sizes.to_move),
+                .saturating_sub(reserve + budget.owed() + budget.sizes.stranded + budget.kept_for_moving()),
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
@@ -154,6 +154,7 @@ impl Backlog {
             has_long_items: self.long_items.are_waiting(),
             quotas: self.bulletins.latest(&published.state, self.env.now(), self.settings.heartbeat / 4),
             newest_snapshot: self.allocator.newest_snapshot(),
+            revoked: shoal_format::release::Since(self.env.revocations().count()),
         }
     }
     /// From 0 to [`News::STOP`].

@@ -114,15 +114,16 @@ impl KeyKeeper {
         }
     }
 
-    /// A restore forgets the keys that were issued after its backup. A name can have got one only if its last was revoked.
+    /// A restore forgets the keys that were issued after its backup, and may leave no sign of them. The signs still count
+    /// after any other claim, since a backup may have been taken for the latest disk.
     async fn may_have_unlisted_key(&self, was_revoked: bool) -> Result<bool, Objection> {
         let listed = self.published.read().state.machine_keys();
         let is_unlisted = |id| listed.get(id).is_none() && !self.env.revocations().has(Some(id));
-        if !was_revoked && !self.peers.processes().iter().filter_map(|it| it.key).any(is_unlisted) {
-            return Ok(false);
-        }
+        let has_signs = was_revoked || self.peers.processes().iter().filter_map(|it| it.key).any(is_unlisted);
         match self.volume.arbiter().attend(None).await {
-            Ok(call) => Ok(call.is_some_and(|call| call.roster.timeline > 0)),
+            Ok(call) => Ok(call.is_some_and(|call| {
+                call.roster.timeline > 0 && (has_signs || call.past.may_be_of_a_backup())
+            })),
             Err(error) => Err(Objection { why: error.to_string(), may_pass: true }),
         }
     }

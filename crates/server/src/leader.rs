@@ -89,7 +89,7 @@ impl Leader {
         let (reading, access) = (volume.clone(), Access::Leader(term));
         let recovering = env.start(Lane::Bulk, async move {
             let recovered = recover_from(&reading, head_start).await;
-            if let Err(Error::CutShort(end)) = recovered {
+            if let Err(Error::CutShort(end, _)) = recovered {
                 // The disk then closes, and so can be claimed.
                 reading.arbiter().take_journal(Written::new(reading.id(), term, end)).await?;
             }
@@ -112,7 +112,7 @@ impl Leader {
             had_head_start,
         } = recovered;
         if !volume.arbiter().take_journal(Written::new(volume.id(), term, journal_end)).await? {
-            return Err(Error::CutShort(journal_end));
+            return Err(Error::CutShort(journal_end, observer.arbiter().copy()));
         }
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");

@@ -17,6 +17,7 @@ use shoal_env::{Instant, Mark, Signal};
 use shoal_format::Term;
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
+use shoal_format::release::Since;
 use shoal_format::reservation::{Access, Answer, Control, Hello, Lead, Unwelcome, Written};
 use shoal_format::witness::{Fork, Phase};
 use tokio::sync::OwnedMutexGuard;
@@ -207,7 +208,7 @@ impl Gate {
     }
 
     /// A blank disk may yet be added to the copy, and a first disk is kept closed by its witnesses.
-    fn is_unclaimed_copy(&self) -> bool {
+    pub fn is_unclaimed_copy(&self) -> bool {
         let state = &self.inner.lock().state;
         state.roster.is_none() && state.past.now.flushes > 0 && !self.may_belong_to(state.copy.as_ref())
     }
@@ -232,6 +233,7 @@ impl Gate {
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
         let (mut took_lead, mut victims, mut revoked) = (false, Vec::new(), Vec::new());
+        let mut claimed = None;
         if let Control::LeadAfter(term, patience) = control {
             let replaced = self.lead_taken.when(|| self.inner.lock().state.lead.term > term);
             let _ = self.shared.env.timeout(patience.min(LONGEST_WAIT), replaced).await;
@@ -241,11 +243,19 @@ impl Gate {
             Control::Attend(report) => return self.attend(&session, report).await,
             Control::Claim(round, claim) => return self.claim(round, claim).await,
             Control::MayBecomeCopy(name) => return Ok(self.answer(self.may_become_copy(&name))),
+            Control::MarkEnd if matches!(session.access(), Access::Leader(_)) => {
+                session.check()?;
+                let shared = self.shared.clone();
+                self.shared.env.blocking(move || shared.must(|medium| medium.make_room_for_tail())).await?;
+                // The end may be as the save before the last left it, so this takes two.
+                self.save().await.map(|()| Control::MarkEnd)?
+            }
             other => other,
         };
         let must_save = match &control {
             Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead => false,
             Control::Revoke(keys) => !keys.is_empty(),
+            Control::Claimed(new) => new.is_some(),
             _ => true,
         };
         {
@@ -293,6 +303,10 @@ impl Gate {
                     victims = inner.shut_out();
                 }
                 Control::Revoke(keys) if keys.is_empty() => revoked = self.shared.env.revocations().all(),
+                Control::Claimed(new) => {
+                    claimed = new.or(inner.relatives.claimed.take());
+                    inner.relatives.claimed.clone_from(&claimed);
+                }
                 Control::Close if state.roster.is_some() => return Err(Refusal::Error(error::INVALID)),
                 Control::Close => {
                     tracing::warn!("a claim has put another disk in this one's place");
@@ -318,6 +332,7 @@ impl Gate {
                     return Err(Refusal::Error(error::INVALID));
                 }
                 Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
+                Control::MarkEnd => {}
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::FirstStore(address) => inner.relatives.first_store = Some(address),
                 Control::Resign => state.lead.address = None,
@@ -344,7 +359,7 @@ impl Gate {
         if took_lead {
             self.lead_taken.raise();
         }
-        Ok(Answer { revoked, ..self.answer(took_lead) })
+        Ok(Answer { revoked, claimed: Since(claimed), ..self.answer(took_lead) })
     }
 
     async fn hear(self: &Arc<Self>, session: &Session, written: Written) -> Result<Answer, Refusal> {

@@ -5,14 +5,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_env::{Side, Stream};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, option, reply};
 use shoal_format::release::{Since, speaking};
-use shoal_format::reservation::{Access, Hello, Unwelcome, Welcome};
+use shoal_format::reservation::{Access, Hello, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Shared;
@@ -57,9 +56,6 @@ pub async fn negotiate(
             option::STARTTLS if needs_tls => {
                 send(&mut stream, &ack).await?;
                 ((stream, key), needs_tls) = (shared.env.authenticate(stream, Side::Server).await?, false);
-                gate.changed
-                    .when(|| key.is_none() || is_local || !gate.is_asking_for_keys.load(SeqCst))
-                    .await;
                 continue;
             }
             option::STARTTLS => say(reply::POLICY, b"TLS is off, or on already"),
@@ -67,11 +63,12 @@ pub async fn negotiate(
             option::EXPORT_NAME if needs_tls => break,
             _ if needs_tls => say(reply::TLS_REQUIRED, b"use the cluster's keys"),
             // A client of ours would take silence for a restart, and dial for ever.
-            _ if shared.env.revocations().has(key) => {
-                session = Some(Err(Unwelcome::Revoked));
+            _ if let Err(why) = gate.judge_key(key).await => {
+                session = Some(Err(why));
+                let why = why.in_protocol(protocol);
                 match protocol {
-                    0 => say(reply::POLICY, Unwelcome::Revoked.to_string().as_bytes()),
-                    _ => say(reply::ACK, &codec::encode(&Err::<Welcome, _>(Unwelcome::Revoked))),
+                    0 => say(reply::POLICY, why.to_string().as_bytes()),
+                    _ => say(reply::ACK, &codec::encode(&Err::<Welcome, _>(why))),
                 }
             }
 
@@ -86,10 +83,7 @@ pub async fn negotiate(
                     false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,
                 };
                 let opened = match is_free {
-                    Ok(()) => match gate.open(&hello).await {
-                        Err(Unwelcome::UnclaimedCopy) if protocol < 17 => Err(Unwelcome::Closed),
-                        opened => opened,
-                    },
+                    Ok(()) => gate.open(&hello).await.map_err(|why| why.in_protocol(protocol)),
                     Err(why) => Err(why),
                 };
                 let welcome = {

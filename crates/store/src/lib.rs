@@ -57,6 +57,7 @@ struct Shared {
     medium: Arc<dyn Medium>,
     /// The process's `--copy`.
     declared_copy: OnceLock<String>,
+    listed_stores: OnceLock<Vec<String>>,
     failure: OnceLock<io::Error>,
     failed: Signal,
     traffic: Mutex<Traffic>,
@@ -118,6 +119,7 @@ impl Store {
             env: env.clone(),
             medium,
             declared_copy: OnceLock::new(),
+            listed_stores: OnceLock::new(),
             failure: OnceLock::new(),
             failed: Signal::default(),
             traffic: Mutex::default(),
@@ -155,6 +157,11 @@ impl Store {
     /// since nothing else tells a copy from an original that was moved. The volume itself then never uses the disk.
     pub fn declare_copy(&self, name: &str) {
         self.shared.declared_copy.get_or_init(|| name.into());
+    }
+
+    /// The addresses that the configuration lists. A further disk's store looks for the first there too.
+    pub fn list_stores(&self, addresses: &[String]) {
+        self.shared.listed_stores.get_or_init(|| addresses.into());
     }
 
     /// Returns once a leader or a node has opened the disk, with the name of the copy that it belongs to.

@@ -174,6 +174,8 @@ impl Gate {
             inner.hang_up();
             inner.attendance.enter(Phase::Open, env.now());
         };
+        // Its first disk may be another from now on.
+        self.inner.lock().relatives.first_store = None;
         self.save_first(move |state| state.overrule(&kind, disk), then).await
     }
 

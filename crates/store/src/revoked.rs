@@ -1,52 +1,82 @@
 //! Has a further disk's store ask the first disk's which keys were revoked while it was down, since no leader may come to say.
 //!
-//! It can't insist on an answer: the first store may have moved, and a server needs this disk before it can lead.
+//! Machines' keys are refused until that has answered. A server needs this disk before it can lead, and so can't be the
+//! one to say that the first store has moved. The configuration says that.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use shoal_disk::{Error, Result, read_label};
+use futures::future::select_all;
+use shoal_disk::{Result, is_rbd, read_label};
 use shoal_env::{Lane, Task};
+use shoal_format::machine_keys::KeyId;
+use shoal_format::reservation::Unwelcome;
 
 use crate::Store;
+use crate::gate::Gate;
 
-/// Machines' keys wait no longer for the first answer.
+/// How long a client waits for the answer before it is told why.
 const PATIENCE: Duration = Duration::from_secs(2);
-const PAUSE: Duration = Duration::from_millis(500);
+const ASKING_TIME: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(250);
 
-/// For a store that is about to serve. It asks until it has an answer, or a leader names another first store.
+impl Gate {
+    /// Our own machine has the disk, whatever we say.
+    pub async fn judge_key(&self, key: Option<KeyId>) -> Result<(), Unwelcome> {
+        let env = &self.shared.env;
+        let is_known = || key.is_none() || key == env.own_key() || !self.is_asking_for_keys.load(SeqCst);
+        let waited = env.timeout(PATIENCE, self.changed.when(is_known)).await;
+        if env.revocations().has(key) {
+            return Err(Unwelcome::Revoked);
+        }
+        waited.map_err(|_| Unwelcome::AwaitsRevocations)
+    }
+}
+
+/// For a store that is about to serve.
 pub fn catch_up(store: &Store) -> Option<Task<()>> {
     let (store, env) = (store.clone(), store.shared.env.clone());
-    let address = store.gate.inner.lock().relatives.first_store.clone().filter(|_| env.has_keys())?;
-    store.gate.is_asking_for_keys.store(true, SeqCst);
-    Some(env.clone().start(Lane::Prompt, async move {
-        let mut patience = PATIENCE;
-        loop {
-            let asked = env.timeout(patience, ask(&store, &address)).await;
-            store.gate.is_asking_for_keys.store(false, SeqCst);
-            store.gate.changed.raise();
-            let has_moved = store.gate.inner.lock().relatives.first_store.as_ref() != Some(&address);
-            if has_moved || !matches!(asked, Err(_) | Ok(Err(Error::Unreachable { .. }))) {
-                return;
-            }
-            patience = 16 * PATIENCE;
-            env.sleep(PAUSE).await;
+    (env.has_keys() && store.gate.inner.lock().relatives.first_store.is_some()).then_some(())?;
+    // A new copy knows only its original's first store, and may be cut off from that on purpose.
+    store.gate.is_asking_for_keys.store(!store.gate.is_unclaimed_copy(), SeqCst);
+    Some(env.start(Lane::Prompt, async move {
+        let listed = store.shared.listed_stores.get().into_iter().flatten().filter(|it| !is_rbd(it));
+        let mut asking = vec![Box::pin(keep_asking(&store, None))];
+        for address in listed {
+            asking.push(Box::pin(keep_asking(&store, Some(address))));
         }
+        select_all(asking).await;
+        store.gate.is_asking_for_keys.store(false, SeqCst);
+        store.gate.changed.raise();
     }))
 }
 
-async fn ask(store: &Store, address: &str) -> Result<()> {
+/// At the `listed` address, or else wherever the latest leader has reached the first store.
+async fn keep_asking(store: &Store, listed: Option<&String>) {
     let env = &store.shared.env;
-    let (own, first) =
-        (store.device().open_as_witness().await?, shoal_disk::device(env, address).open_as_witness().await?);
-    let (Ok(ours), Ok(theirs)) = (read_label(&*own).await?, read_label(&*first).await?) else {
-        return Ok(());
-    };
+    loop {
+        let address = listed.cloned().or_else(|| store.gate.inner.lock().relatives.first_store.clone());
+        if let Some(address) = address
+            && let Ok(Ok(true)) = env.timeout(ASKING_TIME, ask(store, &address)).await
+        {
+            return;
+        }
+        env.sleep(PAUSE).await;
+    }
+}
+
+/// False if the disk there isn't our first.
+async fn ask(store: &Store, address: &str) -> Result<bool> {
+    let env = &store.shared.env;
+    let (first, own) =
+        (shoal_disk::device(env, address).open_as_witness().await?, store.device().open_as_witness().await?);
+    // Without a label the disk has nothing of a volume's that a client could find.
+    let Ok(ours) = read_label(&*own).await? else { return Ok(true) };
     // What a copy has revoked doesn't count for the volume.
-    if ours.volume != theirs.volume
-        || first.copy().is_some_and(|copy| own.copy().map(|it| it.id) != Some(copy.id))
+    if !read_label(&*first).await?.is_ok_and(|theirs| (theirs.volume, theirs.index) == (ours.volume, 0))
+        || first.copy().map(|it| it.id) != own.copy().map(|it| it.id)
     {
-        return Ok(());
+        return Ok(false);
     }
     let keys = first.revoke(&[]).await?;
     if !keys.iter().all(|key| env.revocations().has(Some(*key))) {
@@ -54,5 +84,5 @@ async fn ask(store: &Store, address: &str) -> Result<()> {
         store.gate.inner.lock().state.revoked.extend(keys);
         drop(store.gate.save());
     }
-    Ok(())
+    Ok(true)
 }

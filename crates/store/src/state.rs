@@ -11,6 +11,7 @@ use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use shoal_format::limits::SECTOR;
 use shoal_format::machine_keys::KeyId;
+use shoal_format::note::Note;
 use shoal_format::reservation::{Access, Lead, Progress, Unwelcome, Written};
 use shoal_format::witness::{ClaimKind, Fork, Member, Past, Roster, Signing, WitnessId};
 use shoal_format::{Incarnation, Term, codec};
@@ -59,6 +60,8 @@ pub struct Relatives {
     pub first_store: Option<String>,
     /// See [`RollCall::originals`](shoal_format::witness::RollCall::originals).
     pub originals: BTreeMap<WitnessId, Member>,
+    /// See [`Disk::note_of_claim`](shoal_disk::Disk::note_of_claim).
+    pub claimed: Option<Note>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -156,7 +159,7 @@ impl State {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
             // An earlier release's ends sooner. Fields are only ever added, so it can read ours too.
-            Some(codec::decode_front(&[rest, &[0; 8]].concat(), "store state").ok()?.0)
+            Some(codec::decode_front(&[rest, &[0; 16]].concat(), "store state").ok()?.0)
         })
     }
 

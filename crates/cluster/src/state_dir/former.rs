@@ -1,4 +1,4 @@
-//! Reads what the releases of formats 8 and 9 left in a state directory. Only a disk without a roster is judged by that.
+//! Reads what the releases of formats 8 and 9 left in a state directory.
 //!
 //! | File | Says |
 //! |---|---|
@@ -10,17 +10,29 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use shoal_disk::Progress;
 use shoal_format::witness::{FormerNotes, FormerPlace, Note, Role};
 use shoal_format::{VolumeId, superblock};
 
-pub fn read(dir: &Path, role: Role, volume: VolumeId, disk: u64, address: &str) -> FormerNotes {
+/// This release last wrote a note of the volume at `ours`.
+pub fn read(
+    dir: &Path,
+    role: Role,
+    volume: VolumeId,
+    disk: u64,
+    address: &str,
+    ours: Option<SystemTime>,
+) -> FormerNotes {
+    let is_later =
+        |name: &String| ours.is_some() && dir.join(name).metadata().and_then(|it| it.modified()).ok() > ours;
     if role == Role::Store {
         let notes = read_note(&dir.join(format!("store-{disk:016x}"))).into_iter().collect();
         let is_replaced = dir.join(format!("store-{disk:016x}-replaced")).exists();
         return FormerNotes {
             places: vec![FormerPlace { notes, is_replaced, is_here: true }],
+            are_latest: is_later(&format!("store-{disk:016x}")),
             is_complete: false,
         };
     }
@@ -41,21 +53,37 @@ pub fn read(dir: &Path, role: Role, volume: VolumeId, disk: u64, address: &str) 
         }
     }
     let family = format!("volume-{:016x}-", volume.0);
+    let here = address.replace('/', "_");
+    let has_later =
+        |disk: &str| names.iter().any(|name| name.starts_with(&format!("{disk}-{here}-")) && is_later(name));
+    // A restore gives a disk another id, so the copy that the earlier release went on with may not have ours.
+    let mut ids = names.iter().filter_map(|name| name.strip_prefix(&format!("{family}{here}-")));
+    let has_later_rival = ids.any(|id| !prefix.starts_with(id) && has_later(id));
     // It knows the volume only by other ids, which may be earlier or later.
-    if !names.iter().any(|name| name.starts_with(&prefix))
-        && names.iter().any(|name| name.starts_with(&family))
+    if has_later_rival
+        || !names.iter().any(|name| name.starts_with(&prefix))
+            && names.iter().any(|name| name.starts_with(&family))
     {
         return FormerNotes {
-            places: vec![FormerPlace { is_replaced: true, ..FormerPlace::default() }],
+            places: vec![FormerPlace {
+                is_replaced: true,
+                is_here: has_later_rival,
+                ..FormerPlace::default()
+            }],
+            are_latest: has_later_rival,
             is_complete: false,
         };
     }
     let places = found.into_iter().map(|(place, (notes, is_replaced))| FormerPlace {
         notes: notes.into_iter().collect(),
         is_replaced,
-        is_here: place == address.replace('/', "_"),
+        is_here: place == here,
     });
-    FormerNotes { places: places.collect(), is_complete: true }
+    FormerNotes {
+        places: places.collect(),
+        is_complete: true,
+        are_latest: has_later(&format!("{disk:016x}")),
+    }
 }
 
 fn read_note(path: &Path) -> Option<Note> {

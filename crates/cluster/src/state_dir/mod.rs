@@ -276,6 +276,13 @@ impl Notebook for StateDir {
     }
 
     fn former_notes(&self, volume: VolumeId, disk: u64, address: &str) -> FormerNotes {
-        self.dir.as_ref().map(|dir| former::read(dir, self.role, volume, disk, address)).unwrap_or_default()
+        let latest = |shelf: &mut Shelf| {
+            Ok(shelf.find_files()?.iter().filter_map(|file| file.metadata().ok()?.modified().ok()).max())
+        };
+        let ours = self.on_shelf(Line::of(volume, None), latest).unwrap_or_default();
+        self.dir
+            .as_ref()
+            .map(|dir| former::read(dir, self.role, volume, disk, address, ours))
+            .unwrap_or_default()
     }
 }

@@ -9,6 +9,7 @@ use shoal_format::codec;
 use shoal_format::nbd::{self, option, reply};
 use shoal_format::release::speaking;
 use shoal_format::reservation::{Hello, Unwelcome, Welcome};
+use shoal_format::witness::advice_for;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Store;
@@ -101,8 +102,15 @@ impl Dialler {
                 Ok((stream, welcome))
             }
             Err(Unwelcome::Fenced) => Err(Error::Fenced),
-            Err(why @ (Unwelcome::Closed | Unwelcome::UnclaimedCopy)) => {
+            Err(why @ (Unwelcome::Closed | Unwelcome::UnclaimedCopy | Unwelcome::AwaitsRevocations)) => {
                 return Err(io::Error::new(ErrorKind::ResourceBusy, why));
+            }
+            // Only a witness is told whether the disk is a copy's, for which the advice differs.
+            Err(why @ Unwelcome::RolledBack) if !self.store.is_witness => {
+                let witness = Self::new(&self.store.afresh(true), Access::Observer);
+                let asking = async { witness.handshake((self.store.connect)().await?).await };
+                let welcome = env.timeout(HANDSHAKE_TIME, asking).await??.1.map_err(io::Error::other)?;
+                Err(self.store.failed(advice_for(welcome.copy.as_ref(), why.to_string())))
             }
             Err(why) => {
                 env.revocations().add(env.own_key().filter(|_| why == Unwelcome::Revoked));

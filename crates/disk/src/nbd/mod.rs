@@ -21,6 +21,7 @@ use shoal_env::{Env, Stream};
 use shoal_format::limits::{MAX_ADDRESS, SECTOR};
 use shoal_format::machine_keys::KeyId;
 use shoal_format::nbd::{MAX_REQUEST, command};
+use shoal_format::note::Note;
 use shoal_format::release::Release;
 use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
 use shoal_format::superblock::{Label, Signpost};
@@ -90,6 +91,11 @@ impl Store {
         })
     }
 
+    /// The same store, of which nothing has been seen.
+    fn afresh(&self, is_witness: bool) -> Arc<Self> {
+        Self::new(&self.env, &self.name, self.connect.clone(), is_witness)
+    }
+
     fn saw(&self, progress: Progress) {
         let mut seen = self.seen.lock();
         *seen = Some(seen.filter(|_| !self.is_witness).map_or(progress, |seen| seen.merge(progress)));
@@ -120,8 +126,7 @@ impl Device for NbdDevice {
     }
 
     async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
-        let Store { env, name, connect, .. } = &*self.store;
-        NbdDisk::open(&Store::new(env, name, connect.clone(), true), Access::Observer).await
+        NbdDisk::open(&self.store.afresh(true), Access::Observer).await
     }
 
     async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
@@ -199,6 +204,9 @@ impl Disk for NbdDisk {
     }
 
     async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        if !self.speaks(17) && !matches!(self.bounds.access, Access::Leader(_)) {
+            return Ok(Vec::new());
+        }
         Ok(self.ask(Control::Revoke(keys.into())).await?.revoked)
     }
 
@@ -269,6 +277,10 @@ impl Disk for NbdDisk {
         if self.attend(None).await?.is_some() { self.until_enrolled().await } else { Ok(()) }
     }
 
+    async fn mark_end(&self, _: &Label) -> Result<()> {
+        if self.speaks(17) { self.ask(Control::MarkEnd).await.map(drop) } else { Ok(()) }
+    }
+
     async fn attend(&self, report: Option<Report>) -> Result<Option<RollCall>> {
         Ok(self.ask(Control::Attend(report)).await?.call.map(|call| *call))
     }
@@ -283,8 +295,11 @@ impl Disk for NbdDisk {
         }
         if label.index == 0 {
             self.until_allowed(claim).await.map(drop)
-        } else {
+        } else if claim.kind.overrules() {
             self.refuse_original(claim).await
+        } else {
+            // Such a claim wouldn't open a disk that is closed.
+            Self::open(&self.store.afresh(false), Access::Observer).await.map(drop)
         }
     }
 
@@ -294,6 +309,10 @@ impl Disk for NbdDisk {
         }
         let is_taken = self.ask(Control::Claim(None, claim.clone())).await?.yes;
         if is_taken { Ok(()) } else { Err(self.store.failed("another disk has taken its place")) }
+    }
+
+    async fn note_of_claim(&self, new: Option<Note>) -> Result<Option<Note>> {
+        Ok(if self.speaks(17) { self.ask(Control::Claimed(new)).await?.claimed.0 } else { None })
     }
 
     async fn close(&self) -> Result<()> {

@@ -116,6 +116,19 @@ impl Image {
         })
     }
 
+    /// Gives its size, which is now at least that. Blocks.
+    pub fn grow_to(&self, least: u64) -> io::Result<u64> {
+        let mut size = 0;
+        // SAFETY: the image is open, and the pointer is good.
+        unsafe {
+            checked(sys::rbd_get_size(self.open.handle, &mut size))?;
+            if size < least {
+                checked(sys::rbd_resize(self.open.handle, least)).map_err(doing("enlarge the image"))?;
+            }
+        }
+        Ok(size.max(least))
+    }
+
     /// Whether `rbd image-meta` has given the key this value. Blocks.
     pub fn has_meta(&self, key: &CStr, value: &str) -> io::Result<bool> {
         let wanted = text(value)?.into_bytes_with_nul();

@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::limits::SECTOR;
 use shoal_format::machine_keys::KeyId;
+use shoal_format::note::Note;
 use shoal_format::superblock::{Label, Signpost};
 use shoal_format::witness::{Claim, Fork};
 use shoal_format::{Incarnation, Term};
@@ -393,12 +394,19 @@ impl Disk for RbdDisk {
         let has_room_for_tail = label.size <= self.size_for_volume();
         self.ask(move |_| {
             if has_room_for_tail {
-                tail::write(&image)?;
+                tail::write(&image, image.size)?;
             }
             marks::change(&image, |marks| marks.copy = mark.clone())?;
             if label.index == 0 { claim::list(&image, label.volume) } else { Ok(()) }
         })
         .await
+    }
+
+    async fn mark_end(&self, label: &Label) -> Result<()> {
+        self.0.term()?;
+        let (image, end) = (self.0.image.clone(), HEADER_BYTES + label.size);
+        let marking = self.0.env.blocking(move || tail::add(&image, end));
+        marking.await.map_err(|error| convert(&self.0.env, self.name(), &error))
     }
 
     async fn why_closed(&self, label: &Label) -> Result<Option<String>> {
@@ -418,6 +426,10 @@ impl Disk for RbdDisk {
         let claiming =
             self.ask(move |record| claim::carry_out(record, &writable(&address, record)?, &label, &kind));
         claiming.await?.map_err(Error::Volume)
+    }
+
+    async fn note_of_claim(&self, new: Option<Note>) -> Result<Option<Note>> {
+        self.ask(move |record| record.note_of_claim(new)).await
     }
 
     async fn close(&self) -> Result<()> {

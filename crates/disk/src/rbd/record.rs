@@ -7,6 +7,7 @@
 //! | `lead/stamp`, `lead/branch` | A count that the image has reached, and on which branch: see `stamp`. |
 //! | `lead/written` | How far the journal reaches. Damage to the image could wipe out every other trace of its last batch. |
 //! | `lead/closed` | That nobody may lead until a claim ends, and the branch that the image is then to get. |
+//! | `claimed` | Which further images the last claim took. |
 //! | `knock` | That a node can't reach the leader. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
@@ -26,6 +27,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use shoal_env::Env;
+use shoal_format::note::Note;
 use shoal_format::{Incarnation, Term, codec};
 
 use super::entry::{Entry, Furthest, Pair, pair, value};
@@ -42,6 +44,7 @@ pub const STAMP: &str = "lead/stamp";
 pub const BRANCH: &str = "lead/branch";
 pub const WRITTEN: &str = "lead/written";
 pub const CLOSED: &str = "lead/closed";
+const CLAIMED: &str = "claimed";
 const KNOCK: &str = "knock";
 pub const FENCED: &str = "fenced";
 pub const NODE: &str = "node/";
@@ -174,6 +177,13 @@ impl Record {
     pub fn take_knocks(&self) -> io::Result<bool> {
         Ok(value(&self.entry.keys(KNOCK)?, KNOCK)?
             && self.entry.change(Vec::new(), vec![pair(KNOCK, false)])?)
+    }
+
+    pub fn note_of_claim(&self, new: Option<Note>) -> io::Result<Option<Note>> {
+        if new.is_some() {
+            self.entry.change(Vec::new(), vec![pair(CLAIMED, new)])?;
+        }
+        value(&self.entry.keys(CLAIMED)?, CLAIMED)
     }
 
     pub fn note_stamp(&self, term: Term, stamp: u64) -> io::Result<()> {

@@ -158,6 +158,7 @@ libraries! {
     pub fn rbd_metadata_get(image: Handle, key: Text, value: *mut c_char, room: *mut usize) -> c_int;
     pub fn rbd_metadata_remove(image: Handle, key: Text) -> c_int;
     pub fn rbd_get_size(image: Handle, size: *mut u64) -> c_int;
+    pub fn rbd_resize(image: Handle, size: u64) -> c_int;
     pub fn rbd_get_features(image: Handle, features: *mut u64) -> c_int;
     pub fn rbd_get_data_pool_id(image: Handle) -> i64;
     pub fn rbd_config_image_list(image: Handle, settings: *mut Setting, count: *mut c_int) -> c_int;

@@ -11,9 +11,17 @@ use super::image::Image;
 const OFFSET: u64 = 8192;
 const SIGNATURE: &str = "shoal-tail ";
 
-/// For an image that is about to be labelled.
-pub fn write(image: &Image) -> io::Result<()> {
-    let tail = (image.size / SECTOR - 1) * SECTOR;
+/// For an image that is in use up to `end`. An earlier release used all of it, and it then grows by a sector.
+pub fn add(image: &Image, end: u64) -> io::Result<()> {
+    if image.read(OFFSET, 512)?.starts_with(SIGNATURE.as_bytes()) {
+        return Ok(());
+    }
+    write(image, image.grow_to(end.next_multiple_of(SECTOR) + SECTOR)?)
+}
+
+/// For an image of this size, whose last sector is unused.
+pub fn write(image: &Image, size: u64) -> io::Result<()> {
+    let tail = (size / SECTOR - 1) * SECTOR;
     let (line, mut sector) = (format!("{SIGNATURE}{tail}\n"), [0; 512]);
     sector[..line.len()].copy_from_slice(line.as_bytes());
     for offset in [tail, OFFSET] {
@@ -23,7 +31,7 @@ pub fn write(image: &Image) -> io::Result<()> {
     Ok(())
 }
 
-/// False for an image that an earlier release labelled, which has no tail.
+/// False for an image that an earlier release labelled, until it gets a tail.
 pub fn is_missing(image: &Image) -> io::Result<bool> {
     let head = image.read(OFFSET, 512)?;
     let line = String::from_utf8_lossy(&head);

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_env::Signal;
 use shoal_format::machine_keys::KeyId;
+use shoal_format::note::Note;
 use shoal_format::release::Release;
 use shoal_format::removal::removed_name;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS};
@@ -275,6 +276,11 @@ impl Disk for Handle {
         Ok(())
     }
 
+    async fn mark_end(&self, label: &Label) -> Result<()> {
+        pass_on!(self.mark_end(label));
+        Ok(())
+    }
+
     async fn attend(&self, report: Option<Report>) -> Result<Option<RollCall>> {
         Ok(pass_on!(self.attend(report)).unwrap_or_default())
     }
@@ -295,6 +301,10 @@ impl Disk for Handle {
     async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {
         pass_on!(self.claim(label, claim));
         Ok(())
+    }
+
+    async fn note_of_claim(&self, new: Option<Note>) -> Result<Option<Note>> {
+        Ok(pass_on!(self.note_of_claim(new)).unwrap_or_default())
     }
 
     async fn close(&self) -> Result<()> {

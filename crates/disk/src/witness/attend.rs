@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use shoal_env::{Lane, Task};
 use shoal_format::VolumeId;
+use shoal_format::release::Since;
 use shoal_format::witness::{
     Line, Note, Notes, Phase, Report, Role, RollCall, Stance, WitnessId, why_other_line,
 };
@@ -44,6 +45,7 @@ impl Inner {
             stance: Stance::Unknown,
             timeline: 0,
             written: None,
+            is_new_to_volume: Since(false),
         };
         if let Err(error) = self.fill_in(&mut report, call, post) {
             report.stance = Stance::Unable(error.to_string());
@@ -55,8 +57,12 @@ impl Inner {
         report.id = self.notebook.id()?;
         let (line, volume) = (call.next_line(), call.roster.volume);
         let notes = Notes::from_iter(self.notebook.read(line)?);
-        let of_volume = || self.notebook.read(Line::of(volume, None)).map(Notes::from_iter);
-        report.timeline = notes.timeline().max(if line.copy.is_some() { of_volume()?.timeline() } else { 0 });
+        let of_volume = match line.copy {
+            Some(_) => Notes::from_iter(self.notebook.read(Line::of(volume, None))?),
+            None => notes.clone(),
+        };
+        report.timeline = notes.timeline().max(of_volume.timeline());
+        report.is_new_to_volume = Since(of_volume == Notes::default());
         if !report.is_for(call.next_copy()) {
             return Ok(());
         }
@@ -71,9 +77,9 @@ impl Inner {
                 stance
             }
             Phase::Vouching
-                if call.roster.timeline == 0
+                if call.copy.is_none()
                     && !call.stance(&notes).objects()
-                    && former().object_here(&call.past) =>
+                    && former().went_on_without(call.roster.timeline, &call.past) =>
             {
                 Stance::Doubts
             }

@@ -11,7 +11,7 @@ use shoal_format::witness::{Claim, ClaimKind, why_other_line};
 use super::{Labelled, PAUSE};
 use crate::added::{copy_id, may_be_anothers};
 use crate::recover::refuse_old_among;
-use crate::{Access, Device, Error, Result, Volume, device, is_rbd, is_same, notes, read_signpost};
+use crate::{Access, Device, Error, Progress, Result, Volume, device, is_rbd, is_same, notes, read_signpost};
 
 /// Several of a leader's beats.
 const BEATS: Duration = Duration::from_secs(1);
@@ -148,16 +148,22 @@ impl Disks {
         }
         notes::require_together(&Vec::from_iter(self.all().map(|it| (&*it.disk, &it.label)))).await?;
         let chain = self.chain.iter().map(|it| (it.disk.clone(), it.label));
-        refuse_old_among(&Volume::new(chain.collect(), 0)).await
+        refuse_old_among(&Volume::new(chain.collect(), 0)).await.map(drop)
     }
 
     /// Gives it to them, and closes the disks that they replace. A server that isn't told of a move would use those.
+    /// Some may be out of reach, or at an address that only that server knows, so the first disk also notes which were taken.
     async fn give(&self, env: &Env, further: &[&Labelled], claim: &Claim) -> Result<()> {
         // In order, so that a claim which loses the first of them to a rival takes no other.
         for it in further {
             it.disk.claim(&it.label, claim).await?;
         }
         let open_anew = async |it: &Labelled| device(env, it.device.name()).open(Access::Observer).await;
+        let (first, mut progress) = (&self.chain[0], vec![Progress::default(); self.chain.len()]);
+        for it in self.chain[1..].iter().filter(|it| !it.is_removed()) {
+            progress[it.label.index] = open_anew(it).await?.progress();
+        }
+        first.disk.note_of_claim(Some(notes::of_claim(&*first.disk, &first.label, progress).await?)).await?;
         for former in &self.formers {
             let claimed = open_anew(&self.chain[former.label.index]).await?;
             let closing = async {

@@ -24,7 +24,7 @@ pub use self::claim::claim;
 pub use self::first::Labelled;
 use crate::{Disk, Error, Result};
 
-/// How often notes are made durable.
+/// How often notes are made durable, if no commit waits for them.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How often a disk that is closed is asked again.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -84,13 +84,19 @@ struct Inner {
 }
 
 impl Inner {
-    /// Has this process refuse all the keys that the notebook does, and the reverse. A copy refuses the volume's too.
+    /// Has this process refuse all the keys that the notebook does. A copy refuses the volume's too.
+    fn recall_revocations(&self, line: Line) -> io::Result<()> {
+        for line in [Line::of(line.volume, None), line] {
+            self.env.revocations().add(self.notebook.revoked(line)?);
+        }
+        Ok(())
+    }
+
+    /// The same, and the reverse.
     fn share_revocations(&self, line: Line) -> io::Result<()> {
         let (shared, revocations) = (&mut *self.revoked.lock(), self.env.revocations());
         if shared.is_none_or(|(last, _)| last != line) {
-            for line in [Line::of(line.volume, None), line] {
-                revocations.add(self.notebook.revoked(line)?);
-            }
+            self.recall_revocations(line)?;
             *shared = Some((line, 0));
         }
         if *shared != Some((line, revocations.count())) {
@@ -154,7 +160,9 @@ impl Witness {
         let Some(mut call) = first.attend(None).await? else { return Ok(None) };
         loop {
             let line = call.line();
-            let notes = self.blocking(move |inner| inner.notebook.read(line)).await;
+            let reading =
+                move |inner: &Inner| inner.recall_revocations(line).and_then(|()| inner.notebook.read(line));
+            let notes = self.blocking(reading).await;
             let notes = Notes::from_iter(notes.map_err(|error| self.0.unable(error))?);
             let stance = call.stance(&notes);
             if !stance.objects() {
@@ -176,7 +184,7 @@ impl Witness {
         }
     }
 
-    /// Writes down the furthest that this process has known `first` to be. A leader acknowledges nothing before that.
+    /// Durably notes the furthest that this process has known `first` to be. A leader acknowledges nothing before that.
     pub async fn note(&self, first: &dyn Disk) -> Result<()> {
         let mut doubt = None;
         loop {
@@ -189,8 +197,10 @@ impl Witness {
                     return Err(self.0.refusal(&stance));
                 }
                 let (round, note) = (call.round, Note { timeline: call.roster.timeline, progress, written });
-                let writing =
-                    self.blocking(move |inner| inner.write(call.line(), note, |it| call.objection(it)));
+                let writing = self.blocking(move |inner| {
+                    let objection = inner.write(call.line(), note, |it| call.objection(it))?;
+                    inner.notebook.sync().map(|()| objection)
+                });
                 let Some(stance) = self.unless_stuck(writing).await? else { return Ok(()) };
                 doubt = Some((round, stance));
             }
@@ -225,12 +235,11 @@ impl Witness {
     pub async fn follow(&self, first: &dyn Disk) -> Error {
         let mut noted = None;
         loop {
-            let written = Some(first.written());
-            if std::mem::replace(&mut noted, written) != written {
+            let known = Some((first.written(), self.0.env.revocations().count()));
+            if std::mem::replace(&mut noted, known) != known {
                 let noting = async {
                     first.lead().await?;
-                    self.note(first).await?;
-                    self.sync().await
+                    self.note(first).await
                 };
                 if let Err(error) = noting.await {
                     return error;

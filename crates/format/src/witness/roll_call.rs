@@ -19,6 +19,9 @@ use crate::reservation::{Progress, Written};
 const SERVERS_NOTE_SINCE: u32 = 8;
 const STORES_NOTE_SINCE: u32 = 9;
 
+/// In [`Claim::without`], all the witnesses of a copy's original, if the copy doesn't know them.
+const UNKNOWN_ORIGINALS: &str = "the-original";
+
 /// What a store tells whoever asks about its first disk.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollCall {
@@ -82,6 +85,8 @@ pub struct Report {
     pub timeline: u64,
     /// How far the journal must reach, by its notes.
     pub written: Option<Written>,
+    /// It has no notes of the volume itself, whichever line the disk is of.
+    pub is_new_to_volume: Since<17, bool>,
 }
 
 impl Report {
@@ -206,7 +211,9 @@ impl RollCall {
     }
 
     /// A disk of an earlier release needs the word of its store and of one server, where that release kept their notes.
+    /// If it kept neither's, only the operator can tell the disk from a backup.
     fn first_roster(&self, format: u32) -> Option<Roster> {
+        (!self.has_no_notes()).then_some(())?;
         let present = self.present(None);
         let is_calm = |report: &Report| matches!(report.stance, Stance::Vouches | Stance::Unknown);
         present.clone().all(is_calm).then_some(())?;
@@ -274,6 +281,17 @@ impl RollCall {
         let is_named = |(id, member): &(WitnessId, &Member)| {
             without.iter().any(|name| *name == member.name || *name == id.to_string())
         };
+        let replaces_unknown_original = self.copy.is_some() && copy.is_none() && self.originals.0.is_empty();
+        if replaces_unknown_original
+            && present.clone().any(|report| report.is_new_to_volume.0)
+            && !without.iter().any(|name| name == UNKNOWN_ORIGINALS)
+        {
+            return Err(format!(
+                "release 0.2.0 didn't record the witnesses of this copy's original, which can open again unless they take part. \
+                 If that is stopped for good: shoal claim restore --without {}",
+                [&without[..], &[UNKNOWN_ORIGINALS.into()]].concat().join(" --without ")
+            ));
+        }
         if !absent.iter().all(is_named) {
             let verb = if kind.overrules() { "restore" } else { "latest" };
             return Err(advice_for(copy, waiting_for(&absent, verb)));
@@ -331,6 +349,7 @@ impl RollCall {
             _ if self.upgrade.is_some() && !self.can_sign(&ClaimKind::Latest) => {
                 closed("it is from an earlier release, and waits for a server of this one")
             }
+            _ if self.has_no_notes() => if_latest("format 7 kept nothing that tells a disk from its backup"),
             _ => match counted.find(|report| report.stance != Stance::Vouches) {
                 Some(report) => {
                     if_latest(&format!("{} has no note of this disk's last use", report.member.name))

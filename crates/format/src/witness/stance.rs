@@ -14,6 +14,12 @@ pub struct Past {
 }
 
 impl Past {
+    /// Whether a claim may have [overruled](super::ClaimKind::overrules) it. Only a past that is remembered whole can deny that.
+    pub fn may_be_of_a_backup(&self) -> bool {
+        self.boots.first().is_some_and(|first| first.boot > 0)
+            || self.boots.iter().any(|it| it.disk != self.now.disk)
+    }
+
     /// Whether the disk was once at `seen`. Its id is left out, since a restore changes that.
     pub fn has_reached(&self, seen: Progress) -> bool {
         // Against the end of that boot and not the present, which other clients may have pushed past it.
@@ -121,6 +127,8 @@ pub struct FormerNotes {
     pub places: Vec<FormerPlace>,
     /// The disk's own address would be among those, so if all speak against it, none is merely a copy's.
     pub is_complete: bool,
+    /// One about the disk's present address was written after all of this release's.
+    pub are_latest: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -152,10 +160,11 @@ impl FormerNotes {
         }
     }
 
-    /// For a disk that has a roster, and has never been claimed. They didn't object when it got that, so if they do now, the
-    /// earlier release has since gone on with another copy.
-    pub fn object_here(&self, past: &Past) -> bool {
-        self.places.iter().any(|place| place.is_here && place.objects(past))
+    /// For a disk that has a roster: whether the earlier release has since gone on with another copy. They didn't object when it
+    /// got that roster, unless a claim overruled them. So after a claim only later ones count.
+    pub fn went_on_without(&self, timeline: u64, past: &Past) -> bool {
+        (timeline == 0 || self.are_latest)
+            && self.places.iter().any(|place| place.is_here && place.objects(past))
     }
 
     /// How far the journal must reach.

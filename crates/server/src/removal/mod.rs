@@ -121,7 +121,8 @@ impl Remover {
             return Some(RemovalStatus { leaving, bytes_left: Some(0), waits_for: None });
         }
         let leaving = removals.leaving?;
-        let (is_short, trouble) = (self.allocator.budget().is_short(), self.trouble.lock().clone());
+        let (is_short, trouble) =
+            (!self.allocator.budget().has_room_for_moving(), self.trouble.lock().clone());
         let (counted, has_spans) = (*self.counted.lock(), self.spans.news().has_spans);
         let state = &self.published.read().state;
         let space = state.disks[&leaving.disk].label.usable();

@@ -66,10 +66,10 @@ impl<'a> Pass<'a> {
         false
     }
 
-    /// Moving takes nothing of the reserve, nor the last of what files may have.
+    /// Moving takes nothing of the reserve. Nodes rely on this, since they borrow as a deletion does.
     async fn await_turn(&self) -> bool {
         let Remover { env, allocator, .. } = self.remover;
-        self.wait_until(|| env.now() >= self.due && !allocator.budget().is_short()).await
+        self.wait_until(|| env.now() >= self.due && allocator.budget().has_room_for_moving()).await
     }
 
     fn charge(&mut self, bytes: u64) {

@@ -88,13 +88,23 @@ impl Budget {
     pub fn spare(&self, need: Need) -> u64 {
         let owed = match need {
             // What is freed on a leaving disk can't repay the reserve. The room that was kept for it does.
-            Need::Data | Need::Log | Need::Helping => self.owed() + self.sizes.to_move,
+            Need::Data | Need::Log | Need::Helping => self.owed() + self.kept_for_moving(),
             Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
             Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
         self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
+    }
+
+    /// What files leave for a disk that is being emptied: what is still on it, and room to work in.
+    pub fn kept_for_moving(&self) -> u64 {
+        if self.sizes.to_move == 0 { 0 } else { self.sizes.to_move + self.reserve() / 2 }
+    }
+
+    /// Whether all that is on a leaving disk fits elsewhere, with the reserve untouched. Files may overrun their share a little.
+    pub fn has_room_for_moving(&self) -> bool {
+        self.sizes.free >= self.owed() + self.sizes.to_move + self.reserve() + self.reserve() / 8
     }
 
     /// Deleting has one more share, for when nothing else would ever make room.
@@ -136,7 +146,7 @@ impl Budget {
 
     /// Whether it would not be short, once the runs are merged and the helping servers have given back what is `lent`.
     pub fn is_room_coming(&self, lent: u64) -> bool {
-        let lasting = self.sizes.index.min(self.reserve() / 2) + self.sizes.to_move;
+        let lasting = self.sizes.index.min(self.reserve() / 2) + self.kept_for_moving();
         self.sizes.free + self.idle() + lent > self.reserve() + self.reserve() / 2 + lasting
     }
 

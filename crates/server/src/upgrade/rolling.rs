@@ -169,6 +169,9 @@ impl Peers {
         for record in due() {
             journal.append(record).await.map_err(|why| Objection { why: why.0, may_pass: false })?;
         }
+        for (disk, label) in Vec::from_iter(volume.disks().zip(volume.labels())) {
+            disk.mark_end(label).await.map_err(|why| Objection { why: why.to_string(), may_pass: true })?;
+        }
         info!(event = "upgraded", "the volume is upgraded to {}", env.release());
         Ok(())
     }

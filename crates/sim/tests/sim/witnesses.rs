@@ -178,6 +178,18 @@ fn a_leader_has_noted_all_that_it_acknowledged() {
     });
 }
 
+/// D30. Every machine loses power the moment that the sync returns, and the disk that comes back lacks only that.
+#[test]
+fn a_leaders_last_note_outlasts_a_loss_of_power() {
+    story(async |it| {
+        serve(it, S, 0, A, None).await;
+        it.copy(0, 1);
+        it.must_serve(S, None).await;
+        it.strike_all(Blow::PowerLoss);
+        refuse(it, S, 1, A, None).await;
+    });
+}
+
 /// A signature is durable, so a copy from before a start can't be opened however soon the power goes.
 #[test]
 fn a_loss_of_power_needs_no_claim_and_lets_no_earlier_copy_in() {

@@ -4,7 +4,9 @@
 //! |---|---|
 //! | 0, 512 KiB | One line: `shoal-store 2 SIZE`. Written last when the disk is made. |
 //! | 4 KiB, 768 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
+//! | 1 MiB | Which device this was when it was last served. The command `shoal store` keeps that. |
 //! | 2 MiB | The two values that the tail may have, each written like the count. |
+//! | 3 MiB | If the line has version 3: the disk's last sector, in whose place the tail then is. |
 //! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
 //! | 16 MiB | The disk. |
 //! | After the disk, if there is room | The *tail*: the checksum of the state, written like the count. It gives away a copy that was cut short. |
@@ -16,17 +18,19 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use parking_lot::RwLock;
 use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::{
-    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line,
-    read_twins, write_twins,
+    COUNT_BYTES, EAGER_BYTES, VERSION, VERSION_WITH_MOVED_END, about, decode_count, decode_line_up_to,
+    encode_count, encode_line, read_twins, write_twins,
 };
 use super::{Medium, cache, sys};
 
@@ -37,17 +41,22 @@ const COUNT_OFFSETS: [u64; 2] = [SECTOR, 768 << 10];
 const STATE_BYTES: u64 = 4 * MIB;
 const STATE_OFFSETS: [u64; 2] = [STATE_BYTES, 2 * STATE_BYTES];
 const TAILS_OFFSET: u64 = 2 * MIB;
+const MOVED_END_OFFSET: u64 = 3 * MIB;
 const HEADER_BYTES: u64 = 16 * MIB;
 
 pub struct BlockDevice {
     file: File,
     size: u64,
     is_of_earlier_version: AtomicBool,
+    /// Held through any I/O of the last sector.
+    has_moved_end: RwLock<bool>,
     dirty: AtomicBool,
     flushes: AtomicU64,
 }
 
 impl BlockDevice {
+    pub const MARK_OFFSET: u64 = MIB;
+
     pub fn is_at(path: &Path) -> bool {
         path.metadata().is_ok_and(|about| about.file_type().is_block_device())
     }
@@ -92,8 +101,12 @@ impl BlockDevice {
         }
         // The line has no checksum. Too large a size does no harm, since a volume goes by its label.
         let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
-        let version = lines.iter().filter_map(|line| Some(decode_line(line)?.0)).max().unwrap_or(VERSION);
-        let sizes = lines.iter().filter_map(|line| Some(decode_line(line)?.1));
+        let version = lines
+            .iter()
+            .filter_map(|line| Some(decode_line_up_to(VERSION_WITH_MOVED_END, line)?.0))
+            .max()
+            .unwrap_or(VERSION);
+        let sizes = lines.iter().filter_map(|line| Some(decode_line_up_to(VERSION_WITH_MOVED_END, line)?.1));
         let size = sizes.filter(|size| *size <= room && size % SECTOR == 0).max().ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
         })?;
@@ -105,7 +118,15 @@ impl BlockDevice {
             file.sync_data()?;
         }
         let is_of_earlier_version = (version < VERSION).into();
-        let device = Self { file, size, is_of_earlier_version, dirty: false.into(), flushes: flushes.into() };
+        let has_moved_end = (version == VERSION_WITH_MOVED_END).into();
+        let device = Self {
+            file,
+            size,
+            has_moved_end,
+            is_of_earlier_version,
+            dirty: false.into(),
+            flushes: flushes.into(),
+        };
         device.refuse_partial_copy()?;
         // The next save spoils the first copy for a moment, so the second must be as good.
         if let Some(state) = device.state_at(STATE_OFFSETS[0])? {
@@ -114,9 +135,32 @@ impl BlockDevice {
         Ok(device)
     }
 
+    /// Has `io` do these bytes of the disk. It is given each part's place on the device, and among those bytes.
+    fn in_parts(
+        &self,
+        offset: u64,
+        len: usize,
+        mut io: impl FnMut(u64, Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let last = self.size - SECTOR;
+        let has_moved_end = (offset + len as u64 > last).then(|| self.has_moved_end.read());
+        if has_moved_end.as_deref() != Some(&true) {
+            return io(HEADER_BYTES + offset, 0..len);
+        }
+        let before = last.saturating_sub(offset) as usize;
+        if before > 0 {
+            io(HEADER_BYTES + offset, 0..before)?;
+        }
+        io(MOVED_END_OFFSET + offset.saturating_sub(last), before..len)
+    }
+
+    fn tail_offset(&self) -> u64 {
+        HEADER_BYTES + self.size - if *self.has_moved_end.read() { SECTOR } else { 0 }
+    }
+
     /// Zero if that is damaged. `None` if it can't be read, as where an earlier release left no room.
     fn tail(&self) -> Option<u64> {
-        read(&self.file, HEADER_BYTES + self.size, SECTOR).ok().map(|sector| decode_count(&sector))
+        read(&self.file, self.tail_offset(), SECTOR).ok().map(|sector| decode_count(&sector))
     }
 
     fn refuse_partial_copy(&self) -> io::Result<()> {
@@ -170,15 +214,17 @@ impl Medium for BlockDevice {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, HEADER_BYTES + offset)
+        self.in_parts(offset, buffer.len(), |at, part| self.file.read_exact_at(&mut buffer[part], at))
     }
 
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        sys::read_cached(&self.file, buffer, HEADER_BYTES + offset).is_ok_and(|count| count == buffer.len())
+        offset + buffer.len() as u64 <= self.size - SECTOR
+            && sys::read_cached(&self.file, buffer, HEADER_BYTES + offset)
+                .is_ok_and(|count| count == buffer.len())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(data, HEADER_BYTES + offset)?;
+        self.in_parts(offset, data.len(), |at, part| self.file.write_all_at(&data[part], at))?;
         // After the write, or a flush in between would clear the mark and miss the data.
         self.dirty.store(true, SeqCst);
         if data.len() >= EAGER_BYTES {
@@ -188,7 +234,9 @@ impl Medium for BlockDevice {
     }
 
     fn discard(&self, offset: u64, len: u64) -> io::Result<()> {
-        match sys::punch_hole(&self.file, HEADER_BYTES + offset, len) {
+        match self
+            .in_parts(offset, len as usize, |at, part| sys::punch_hole(&self.file, at, part.len() as u64))
+        {
             Err(error) if error.kind() == ErrorKind::Unsupported => Ok(()),
             punched => punched,
         }
@@ -219,13 +267,29 @@ impl Medium for BlockDevice {
         }
         self.save_state_at(STATE_OFFSETS[0], state)?;
         if let Some([_, new]) = tails {
-            self.write_sector(HEADER_BYTES + self.size, new)?;
+            self.write_sector(self.tail_offset(), new)?;
         }
         self.save_state_at(STATE_OFFSETS[1], state)
     }
 
+    fn make_room_for_tail(&self) -> io::Result<()> {
+        let has_moved_end = &mut *self.has_moved_end.write();
+        let end = HEADER_BYTES + self.size;
+        if !*has_moved_end && (&self.file).seek(SeekFrom::End(0))? < end + SECTOR {
+            // One that can't be read stays, and its files with it, until the disk is mended.
+            let Ok(sector) = read(&self.file, end - SECTOR, SECTOR) else { return Ok(()) };
+            self.write_sector(MOVED_END_OFFSET, sector)?;
+            self.file.sync_data()?;
+            write_twins(&self.file, encode_line(VERSION_WITH_MOVED_END, self.size), LINE_OFFSETS)?;
+            self.file.sync_data()?;
+            *has_moved_end = true;
+        }
+        Ok(())
+    }
+
     fn raise_version(&self) -> io::Result<()> {
-        if self.is_of_earlier_version.swap(false, SeqCst) {
+        let has_moved_end = self.has_moved_end.read();
+        if self.is_of_earlier_version.swap(false, SeqCst) && !*has_moved_end {
             write_twins(&self.file, encode_line(VERSION, self.size), LINE_OFFSETS)?;
         }
         Ok(())

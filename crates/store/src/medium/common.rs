@@ -9,6 +9,8 @@ use shoal_format::limits::SECTOR;
 
 /// Of the layout. Version 1 had no roster.
 pub const VERSION: u32 = 2;
+/// That of a block device whose last sector has made way for its tail.
+pub const VERSION_WITH_MOVED_END: u32 = 3;
 /// A write this long is sent on to the disk at once, so that the next flush finds little left to do.
 pub const EAGER_BYTES: usize = 256 << 10;
 
@@ -22,9 +24,13 @@ pub fn encode_line(version: u32, size: u64) -> Vec<u8> {
 
 /// The version and the size in the line at the front of `bytes`.
 pub fn decode_line(bytes: &[u8]) -> Option<(u32, u64)> {
+    decode_line_up_to(VERSION, bytes)
+}
+
+pub fn decode_line_up_to(newest: u32, bytes: &[u8]) -> Option<(u32, u64)> {
     let text = String::from_utf8_lossy(bytes);
     let (version, size) = text.strip_prefix("shoal-store ")?.lines().next()?.split_once(' ')?;
-    Some((version.parse().ok().filter(|it| (1..=VERSION).contains(it))?, size.trim_end().parse().ok()?))
+    Some((version.parse().ok().filter(|it| (1..=newest).contains(it))?, size.trim_end().parse().ok()?))
 }
 
 pub fn encode_count(count: u64) -> Vec<u8> {

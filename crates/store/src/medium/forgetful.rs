@@ -112,6 +112,10 @@ impl<M: Medium> Medium for Forgetful<M> {
         })
     }
 
+    fn make_room_for_tail(&self) -> io::Result<()> {
+        self.medium.make_room_for_tail()
+    }
+
     fn raise_version(&self) -> io::Result<()> {
         self.medium.raise_version()
     }

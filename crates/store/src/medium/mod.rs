@@ -50,6 +50,11 @@ pub trait Medium: Send + Sync {
     /// Atomic and durable. One runs at a time.
     fn save_state(&self, state: &[u8]) -> io::Result<()>;
 
+    /// After this, each save marks the medium's end too, unless it has no need of that. Release 0.2.0 may then refuse it.
+    fn make_room_for_tail(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes earlier releases refuse the medium, since they would drop its roster. Until then it keeps the layout that it
     /// was found in, so that a store that was upgraded by mistake can be put back. Call it before a save.
     fn raise_version(&self) -> io::Result<()> {

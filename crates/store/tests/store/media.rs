@@ -356,3 +356,35 @@ fn no_one_sector_of_a_stores_own_is_needed() {
     fs::File::options().write(true).open(&device.0).unwrap().write_all_at(&sectors(7, 1), 0).unwrap();
     assert_eq!(unless_busy(|| BlockDevice::open(&device.0)).err().unwrap().kind(), ErrorKind::NotFound);
 }
+
+#[test]
+fn a_full_block_device_keeps_its_last_sector_when_it_gets_a_tail() {
+    let (device, last) = (Loop::new(80 * MIB), 64 * MIB - SECTOR);
+    drop(once_free(|| BlockDevice::create(&device.0, SIZE)));
+    // As release 0.2.0 made it.
+    let raw = fs::File::options().write(true).open(&device.0).unwrap();
+    raw.write_all_at(format!("shoal-store 2 {}\n", 64 * MIB).as_bytes(), 0).unwrap();
+    let end = |medium: &BlockDevice| {
+        let mut bytes = vec![0; 2 * SECTOR as usize];
+        medium.read(last - SECTOR, &mut bytes).map(|()| bytes).unwrap()
+    };
+
+    let medium = once_free(|| BlockDevice::open(&device.0));
+    medium.write(last - SECTOR, &sectors(1, 2)).unwrap();
+    medium.make_room_for_tail().unwrap();
+    medium.save_state(b"older").unwrap();
+    assert_eq!(end(&medium), sectors(1, 2));
+    let changed = [sectors(2, 1), sectors(3, 1)].concat();
+    medium.write(last - SECTOR, &changed).unwrap();
+    medium.save_state(b"newer").unwrap();
+    drop(medium);
+
+    let medium = once_free(|| BlockDevice::open(&device.0));
+    medium.make_room_for_tail().unwrap();
+    assert_eq!(end(&medium), changed);
+    medium.discard(0, 64 * MIB).unwrap();
+    drop(medium);
+    drop(once_free(|| BlockDevice::open(&device.0)));
+    raw.write_all_at(&sectors(0, 1), 80 * MIB - SECTOR).unwrap();
+    assert_eq!(unless_busy(|| BlockDevice::open(&device.0)).err().unwrap().kind(), ErrorKind::InvalidData);
+}
