@@ -539,7 +539,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H510](bug-H510-direct-read-stalls-beside-opens.md): a direct read into a mapping can stall for a lease beside other programs' opens
 - [H511](bug-H511-errors-after-a-quick-direct-read.md): after a quick direct read into a mapping, other programs' reads and syncs can fail
 - [H320](bug-H320-ingests-at-once.md): `ingest(skip_existing=True)` raised `FileExistsError` beside another run
-- [H271](bug-H271-hellos-that-arrive-slowly.md): a failover can fence nodes whose locks take over a lease to send (open)
+- [H271](bug-H271-hellos-that-arrive-slowly.md): a failover can fence nodes whose locks take over a lease to send
 - [H260](bug-H260-lock-after-a-set-mtime.md): after a fix of W141, a lock can outlast its `close` for a moment
 - [H305](bug-H305-fill-that-never-ends.md): writers that filled a volume once got no `ENOSPC` in 100 s (open)
 - [H270](bug-H270-hellos-with-many-locks.md): with many file locks held, one failover stalled the whole cluster

@@ -10,4 +10,11 @@
 
 **The cost.** A commit for each such call, so `chmod -R o-r` takes one for each file.
 
-**Still open.** An independent test found two more ways: `fchmod` of a new file that is still open under `shoal run` (`search-shows-what-a-ring-has-closed`), and a move up into an ancestor that can't be listed (`search-shows-a-file-moved-up-out-of-sight`).
+## Two more ways
+
+An independent test found both.
+
+- **`fchmod` under `shoal run`,** of a file whose lease had outlasted a commit. A ring's call can't wait, so the node now marks such a file in the ring, and the library sends any change of its owners or read bits through the mount (`search-shows-what-a-ring-has-closed`).
+- **A move up into an ancestor that can't be listed.** We had assumed that whoever finds a file can list all its ancestors. But a search starts at any directory. Now each directory on the way from the old place to the new must be as open as the old place (`search-shows-a-file-moved-up-out-of-sight`).
+
+**The cost.** A committed file's move waits for a commit more often: also when the directory that is above both places isn't cached.

@@ -10,4 +10,18 @@
 
 **The cost.** A snapshot can take up to `absence_timeout`, where it took a lease.
 
-**Still open.** An independent test found that a snapshot still ends a paused node which had made a file in the root directory (`snapshot-ends-a-paused-writer-of-the-root`).
+## The way to the directory
+
+An independent test found that a snapshot still ended a paused node which had made a file in the root directory. To open its directory, the command has the kernel look up each name and ask for attributes. The node took those for a program's needs.
+
+| Option | Verdict |
+|---|---|
+| Wait for all nodes, and then open | A busy writer can pause in between, and a backup opens its directory a dozen times. It is kept for a command that the node can't see, as from outside its PID namespace |
+| Let the command's requests wait, as chores do | The kernel keeps other programs out of a directory while a lookup there waits |
+| **Let them fail, and have the command try again** | Chosen (`fuse/chores.rs`) |
+
+The command declares its thread by reading an attribute, which takes no permission. That covers `snapshot`, `backup`, `du`, `quota`, `changes`, `paths` and `status`. A search is a program's own call.
+
+**Tests.** `snapshot-ends-a-paused-writer-of-the-root`, `chores-spare-a-paused-writer`.
+
+**The cost.** A few more calls for each name of the path. `shoal status MOUNT` now waits too if a silent node holds that directory, and names the node. `shoal status` with no mount doesn't.

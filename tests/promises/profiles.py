@@ -106,7 +106,7 @@ LEAST = dict(
 # These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
 RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
         "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount",
-        "snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole", "rolling-upgrade", "key-revoked"}  # fmt: skip
+        "snapshot-holds", "snapshot-fixed", "snapshot-lasts", "feed-whole", "rolling-upgrade", "key-revoked", "stated-waits"}  # fmt: skip
 
 
 @dataclass
@@ -177,6 +177,8 @@ PROFILES = {
     "hungry": Profile("the usual calls, by starved threads", faults=dict(starve_programs=8, starve=3, pause=1, cut=1)),
     "leases": Profile("nodes are paused and cut off for about their lease, which is short", settings=("lease=1500ms", "absence_timeout=15s"), lease=1.5, gap=0.6, at_once=4,
                       aims=dict(node=10, leader=1, standby=0.3, store=0.5), faults=dict(pause=10, cut=10, stutter=2, reset=1, starve=1, terminate=1)),
+    "absences": Profile("one node or server at a time stands still for long, and the others' waits are timed", ("stated-waits",), is_narrow=True, nodes=4, seats=LIGHT,
+                        aims=dict(node=4, leader=1, standby=0.5), gap=0.5, at_once=1, least_secs=40, faults=dict(long_pause=1)),
     "stops": Profile("nodes stop cleanly, one at a time", ("stop-saves",), seats=(BUSY, QUIET, BUSY + QUIET, QUIET), aims=dict(node=1), gap=0.3, at_once=1,
                      faults=dict(terminate=4, unmount=3, detach=2, kill_warden=3)),
     "syncs": Profile("nodes, servers and stores are killed as a sync returns", ("msync-saves", "tag-saves", "syncfs-saves"), seats=(BUSY, QUIET, QUIET, QUIET),

@@ -54,6 +54,10 @@ fn prefix(marker: &Marker) -> String {
 
 impl Source {
     pub fn open(mount: &Path) -> io::Result<Self> {
+        shoal_fuse::as_chore(mount, || Self::try_to_open(mount))
+    }
+
+    fn try_to_open(mount: &Path) -> io::Result<Self> {
         let (top, absolute) = (Tree::open(mount)?.top()?, mount.canonicalize()?);
         let status = shoal_fuse::status(&top.path())?;
         let identity =
@@ -65,10 +69,13 @@ impl Source {
             ));
         }
         let device = top.status.dev();
-        let is_root =
-            |path: &&Path| path.metadata().is_ok_and(|it| (it.dev(), Ino(it.ino())) == (device, Ino::ROOT));
+        let mut roots = absolute.ancestors().filter_map(|path| {
+            path.metadata()
+                .map(|it| ((it.dev(), Ino(it.ino())) == (device, Ino::ROOT)).then_some(path))
+                .transpose()
+        });
         let no_root = "the volume's root, which has `.snapshots`, isn't mounted above this directory";
-        let root = absolute.ancestors().find(is_root).ok_or(io::Error::new(ErrorKind::NotFound, no_root))?;
+        let root = roots.next().ok_or(io::Error::new(ErrorKind::NotFound, no_root))??;
         let mut barriers = Vec::new();
         for above in absolute.ancestors().skip(1).take_while(|above| above.starts_with(root)) {
             let dir = Tree::open(above)?.top()?;
@@ -109,7 +116,8 @@ impl Source {
 
     /// The directory in a snapshot, wherever it was then.
     pub fn tree(&self, snapshot: &str) -> io::Result<Tree> {
-        let whole = Tree::open(&self.root.join(DIRECTORY).join(snapshot))?;
+        let whole =
+            shoal_fuse::as_chore(&self.root, || Tree::open(&self.root.join(DIRECTORY).join(snapshot)))?;
         // A snapshot adds the same to all its files' numbers.
         let root = whole.top()?;
         let ino = Ino(root.status.ino() - Ino::ROOT.0 + self.identity.directory.0);

@@ -99,7 +99,9 @@ impl Whose {
 
 fn beneath(mount: &Path, tree: &Path) -> Result<PathBuf> {
     let resolve = |path: &Path| {
-        let resolved = path.canonicalize().and_then(|real| Ok((real.metadata()?.dev(), real)));
+        let resolved = shoal_fuse::as_chore(path, || {
+            path.canonicalize().and_then(|real| Ok((real.metadata()?.dev(), real)))
+        });
         resolved.map_err(|error| failure(path, &error))
     };
     let ((device, top), (its_device, dir)) = (resolve(mount)?, resolve(&mount.join(tree))?);

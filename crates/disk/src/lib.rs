@@ -221,6 +221,11 @@ pub trait Disk: Send + Sync {
     /// Small requests, such as those about the lead, don't show that.
     async fn until_unclogged(&self) {}
 
+    /// When this process last got a connection back that it had lacked for a second or more.
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        None
+    }
+
     /// The furthest that this process has heard the journal to reach.
     fn written(&self) -> Option<Written> {
         None

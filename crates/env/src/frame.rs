@@ -19,40 +19,42 @@ use crate::Stream;
 
 const PIECE: usize = 64 << 10;
 
+/// Hears of any bytes that arrive, and is shown as much of their message as there is.
+type Listener = Box<dyn FnMut(&[u8]) + Send + Sync>;
+
 /// With the protocol that it decodes.
-pub struct FrameReader<R = ReadHalf<Stream>>(BufReader<R>, u32);
+pub struct FrameReader<R = ReadHalf<Stream>>(BufReader<R>, u32, Option<Listener>);
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(stream: R) -> Self {
-        Self(BufReader::new(stream), PROTOCOL_VERSION)
+        Self(BufReader::new(stream), PROTOCOL_VERSION, None)
     }
 
     pub async fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
-        self.read_up_to(MAX_MESSAGE, || ()).await
+        self.read_up_to(MAX_MESSAGE).await
     }
 
-    /// The same, calling `goes_on` whenever another [`PIECE`] has arrived and more is to come.
-    pub async fn read_bytes_with(&mut self, goes_on: impl FnMut()) -> io::Result<Vec<u8>> {
-        self.read_up_to(MAX_MESSAGE, goes_on).await
+    /// It replaces any earlier listener.
+    pub fn on_bytes(&mut self, listener: impl FnMut(&[u8]) + Send + Sync + 'static) {
+        self.2 = Some(Box::new(listener));
     }
 
-    async fn read_up_to(&mut self, most: usize, mut goes_on: impl FnMut()) -> io::Result<Vec<u8>> {
+    async fn read_up_to(&mut self, most: usize) -> io::Result<Vec<u8>> {
         let len = self.0.read_u32_le().await? as usize;
         if len > most {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a message of {len} bytes")));
         }
         // The buffer grows as bytes arrive, so announcing a long message costs us nothing.
         let mut bytes = Vec::with_capacity(len.min(PIECE));
-        loop {
-            let piece = PIECE.min(len - bytes.len());
-            if (&mut self.0).take(piece as u64).read_to_end(&mut bytes).await? < piece {
+        while bytes.len() < len {
+            let left = len - bytes.len();
+            bytes.reserve(left.min(PIECE));
+            if (&mut self.0).take(left as u64).read_buf(&mut bytes).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            if bytes.len() == len {
-                return Ok(bytes);
-            }
-            goes_on();
+            self.2.iter_mut().for_each(|listener| listener(&bytes));
         }
+        Ok(bytes)
     }
 
     /// Not safe to cancel: the stream is useless afterwards.
@@ -62,7 +64,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// The same for a standby that reads the leader's state, which grows with the backlog.
     pub async fn read_long<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        decode(&self.read_up_to(usize::MAX, || ()).await?, self.1)
+        decode(&self.read_up_to(usize::MAX).await?, self.1)
     }
 }
 
@@ -236,5 +238,5 @@ pub(crate) fn split_speaking(
         }
         Ok(())
     };
-    (FrameReader(BufReader::new(reader), protocol), outbox, writing)
+    (FrameReader(BufReader::new(reader), protocol, None), outbox, writing)
 }

@@ -47,7 +47,7 @@ pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use revocations::{Revocations, peer_key};
 pub use signal::Signal;
-pub use socket::{Delivery, own_address};
+pub use socket::{Delivery, Packets, own_address};
 pub use spell::{Spell, Turn};
 pub use time::Instant;
 pub use timings::Timings;

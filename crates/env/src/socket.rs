@@ -55,6 +55,23 @@ pub fn own_address(stream: &Stream) -> Option<IpAddr> {
     Some(tcp_of(stream)?.local_addr().ok()?.ip())
 }
 
+/// How many packets of data a connection has sent, without those under way, and how many have arrived.
+#[derive(Clone, Copy, Default)]
+pub struct Packets {
+    pub sent: u32,
+    pub delivered: u32,
+}
+
+impl Packets {
+    #[must_use]
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            sent: self.sent.saturating_sub(earlier.sent),
+            delivered: self.delivered.saturating_sub(earlier.delivered),
+        }
+    }
+}
+
 /// Tells whether a peer's kernel has acknowledged what was sent, as it does even for a process that is stopped.
 #[derive(Clone, Copy)]
 pub struct Delivery(Option<RawFd>);
@@ -69,6 +86,24 @@ impl Delivery {
     /// loss would decide its p99. Both ends must do it, since it also shortens the delay of acknowledgements.
     pub fn retransmit_soon(self) {
         self.0.into_iter().for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
+    }
+
+    /// All so far. `None` unless it is TCP.
+    pub fn packets(self) -> Option<Packets> {
+        // SAFETY: it holds only integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let mut len = size_of_val(&info) as libc::socklen_t;
+        // SAFETY: `info` is valid for writing `len` bytes.
+        let code = unsafe {
+            libc::getsockopt(self.0?, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len)
+        };
+        // The count of retransmissions would miss what our own machine's queue has dropped.
+        let (sent, delivered) = (
+            info.tcpi_data_segs_out.wrapping_sub(info.tcpi_unacked.saturating_sub(info.tcpi_sacked)),
+            info.tcpi_delivered,
+        );
+        // Before Linux 4.18 the kernel doesn't count deliveries.
+        (code == 0 && delivered > 0).then_some(Packets { sent, delivered })
     }
 
     /// Always true of a stream that isn't TCP.

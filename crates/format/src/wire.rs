@@ -44,6 +44,16 @@ pub struct Hello {
     pub purpose: Purpose,
 }
 
+impl Hello {
+    /// The member of `volume` whose [`Purpose::Resume`] begins with these bytes.
+    pub fn resumer(front: &[u8], volume: VolumeId) -> Option<Incarnation> {
+        const RESUME: u32 = 1;
+        let ((of, _boot_id, variant, who), _) =
+            crate::codec::decode_front::<(VolumeId, u64, u32, Incarnation)>(front, "hello").ok()?;
+        (of == volume && variant == RESUME).then_some(who)
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Purpose {
     /// Become a new incarnation, or the one that an earlier attempt with this `token` was given.
@@ -509,6 +519,8 @@ pub enum Call {
         served: crate::status::Served,
         /// The quotas under which it has had changes for longer than a commit should take.
         behind: release::Since<17, Vec<crate::quota::Subject>>,
+        /// None of its programs is waiting, or it lacks a store. So no silent node need lose a lock for its sake.
+        is_patient: release::Since<17, bool>,
     },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.

@@ -20,10 +20,12 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 const FATAL: [i32; 7] =
     [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT, libc::SIGABRT, libc::SIGALRM];
 
-/// Drops `request` if its caller is killed.
+/// Drops `request` if its caller is killed. A [chore](crate::chores) gets the same error if a silent node is in its way.
 pub async fn unless_killed<T>(env: &Env, thread: u32, request: impl Future<Output = Result<T>>) -> Result<T> {
     // Most never wait, and so start no timer.
     let death = async { Box::pin(death_of(env, thread)).await };
+    let request = pin!(request);
+    let request = crate::chores::sparing(env, thread, request);
     select(pin!(request), pin!(death.map(|()| Err(Error::Interrupted)))).await.factor_first().0
 }
 

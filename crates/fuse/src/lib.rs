@@ -13,6 +13,7 @@ mod attach;
 mod background;
 mod budget;
 mod callers;
+mod chores;
 mod claims;
 mod clearers;
 mod control;
@@ -94,6 +95,7 @@ use shoal_node::Node;
 use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
+pub use crate::chores::as_chore;
 pub use crate::control::{
     HeldSnapshot, change_quota, changes, counts, du, paths_of, prune, query, query_after, quotas, release,
     retag, search, stage, stage_file, status,

@@ -2,7 +2,7 @@
 
 use fuser::Request;
 use rustix::thread::CapabilitySet as Capabilities;
-use shoal_node::{Actor, Caller, Covered, Credentials, Error, Powers, Result, Tagger, Told};
+use shoal_node::{Actor, Caller, Credentials, Error, Powers, Result, Tagger, Told};
 
 use crate::credentials::Thread;
 use crate::memo::Memo;
@@ -30,11 +30,14 @@ impl Asker {
     pub fn caller(self) -> Result<Caller> {
         const UNSEEN: Error =
             Error::Invalid("the mount can't see this process, and so can't tell its rights");
-        let capabilities = Thread(self.thread).capabilities().ok_or(UNSEEN)?;
-        if capabilities.intersects(Capabilities::DAC_OVERRIDE | Capabilities::DAC_READ_SEARCH) {
+        let powers = Thread(self.thread).powers().ok_or(UNSEEN)?;
+        let reads = powers.dac_override || powers.dac_read_search;
+        if reads && powers.within.is_none() {
             return Ok(Caller { uid: self.uid, ..Caller::ROOT });
         }
-        self.without_capabilities().ok_or(UNSEEN)
+        // With no group it has come by a mount that maps ids, where files have other owners than we know.
+        let reads_within = powers.within.filter(|_| reads && self.gid.is_some());
+        Ok(Caller { reads_within, ..self.without_capabilities().ok_or(UNSEEN)? })
     }
 
     /// The same, but one that we can't see goes by its user and group.
@@ -57,7 +60,7 @@ impl Asker {
 
     fn without_capabilities(self) -> Option<Caller> {
         let groups = Thread(self.thread).groups()?.into_iter().chain(self.gid).collect();
-        Some(Caller { uid: self.uid, groups, reads_everything: false, covered: Covered::new() })
+        Some(Caller { uid: self.uid, groups, reads_everything: false, ..Caller::ROOT })
     }
 
     /// Whether it has all of `wanted` for the whole mount.

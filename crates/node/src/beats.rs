@@ -11,7 +11,7 @@ use shoal_format::settings::longest_between_heartbeats;
 use crate::state::{Core, State};
 
 impl State {
-    fn may_beat(&self) -> bool {
+    pub fn may_beat(&self) -> bool {
         self.link.is_connected() && self.ending.is_none() && !self.doubts_disks
     }
 

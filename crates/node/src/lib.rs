@@ -42,6 +42,7 @@ mod space;
 mod state;
 mod totals;
 mod txn;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,6 +75,7 @@ pub use crate::snapshots::{
     ChangeKind, ChangeQuery, Changed, Confines, Hidden, Temporary, Until, is_reserved,
 };
 use crate::state::{Core, Ending};
+pub use crate::txn::as_guess;
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;

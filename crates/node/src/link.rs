@@ -5,6 +5,7 @@
 //! arrival, before anybody is woken. So nothing depends on a caller that may have given up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
@@ -26,6 +27,8 @@ use crate::{Error, Result};
 pub struct Link {
     /// For each heartbeat to say.
     pub has_unsafe_sendfile: bool,
+    /// Likewise: see [`crate::waits`].
+    pub presses: bool,
     /// The leader that last welcomed us.
     pub leader: String,
     outbox: Option<Outbox>,
@@ -160,6 +163,21 @@ impl Link {
         self.pending.len()
     }
 
+    /// Whether a request that a program may be waiting for has had no answer for so long.
+    pub fn has_waited(&self, time: Duration, now: Instant) -> bool {
+        let mut old = self.pending.values().filter(|it| now - it.sent >= time);
+        old.any(|pending| match &pending.message {
+            ToServer::Call {
+                call: Call::Heartbeat { .. } | Call::ManageSnapshots(_) | Call::Totals(_),
+                ..
+            } => false,
+            ToServer::Acquire { needs, .. } => needs.iter().any(|need| !need.is_optional.0),
+            ToServer::Look { need: Some(need), .. } => !need.is_optional.0,
+            ToServer::Walk { walk, .. } => walk.for_user.is_none(),
+            _ => true,
+        })
+    }
+
     /// Whether a call of this kind is unanswered.
     pub fn awaits(&self, is_kind: impl Fn(&Call) -> bool) -> bool {
         self.unanswered().any(is_kind)
@@ -221,6 +239,7 @@ impl State {
                 has_unsafe_sendfile,
                 served: self.served(),
                 behind: Since(self.quotas_behind()),
+                is_patient: Since(!self.link.presses),
             },
             now,
         )
@@ -399,6 +418,7 @@ impl Core {
             has_unsafe_sendfile: false,
             served: self.with(|state| state.served()),
             behind: Since(self.with(|state| state.quotas_behind())),
+            is_patient: Since(self.with(|state| !state.link.presses)),
         })
         .await
         .map(drop)

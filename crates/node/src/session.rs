@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::BoxFuture;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::handshake::{self, WrongVersion};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
@@ -53,7 +53,7 @@ fn no_leader(why: impl ToString) -> Error {
     Error::NoLeader(why.to_string())
 }
 
-/// Says hello to whoever the disk says leads. `patience` begins again whenever that one says that it is working on it.
+/// Says hello to whoever the disk says leads. `patience` begins again whenever that one answers, or says that it is working on it.
 pub async fn greet(
     env: &Env,
     volume: &Volume,
@@ -65,7 +65,9 @@ pub async fn greet(
     let is_working = Notify::new();
     let greeting = async {
         let stream = env.secure(env.connect(&address).await?, Side::Client).await?;
+        is_working.notify_one();
         let (mut reader, outbox, writing) = handshake::as_client(env, stream).await?;
+        is_working.notify_one();
         let mut writing = writing.boxed();
         outbox.send(&volume.hello(purpose()));
         loop {
@@ -244,6 +246,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
         written = writing => written,
         given_up = give_up(core, term) => return given_up,
         unheard = until_unheard(core) => return unheard,
+        () = until_cut_from_a_disk(core) => return Ok(()),
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = crate::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},
@@ -332,6 +335,17 @@ async fn until_unheard(core: &Core) -> Result<()> {
     }
 }
 
+/// We then mean to be silent, and the leader takes any bytes for a sign that we are well.
+async fn until_cut_from_a_disk(core: &Core) {
+    let (lease, mut looks) = (core.with(|state| state.lease()), 0);
+    while looks < 2 {
+        core.env.sleep(lease / 4).await;
+        let is_cut =
+            core.with(|state| state.doubts_disks && core.env.now() - state.link.last_heartbeat > lease / 4);
+        looks = if is_cut { looks + 1 } else { 0 };
+    }
+}
+
 async fn forfeit(core: &Core, forfeited: Forfeited, patience: Duration) -> Result<()> {
     let who = core.with(|state| state.life.as_ref().map(|life| life.who)).ok_or_else(Error::unexpected)?;
     match core.with(|state| state.forfeit(forfeited)) {
@@ -392,9 +406,7 @@ pub async fn keep_house(core: Arc<Core>) {
                 state.locks.oldest_recall().is_some_and(|since| env.now() - since > state.lease())
             }) {
                 core.with(|state| state.doubts_disks = true);
-                let _ = volume.reach(core.with(|state| state.news.last_disk)).await;
-                let _ = try_join_all(volume.disks().map(|disk| disk.lead())).await;
-                join_all(volume.disks().map(|disk| disk.until_unclogged())).await;
+                core.hear_every_disk().await;
                 core.with(|state| {
                     state.doubts_disks = false;
                     state.beat_along()
@@ -437,5 +449,12 @@ pub async fn keep_house(core: Arc<Core>) {
             env.sleep(if left.is_zero() { settings.heartbeat } else { left }).await;
         }
     };
-    futures::join!(crate::beats::keep_beating(&core), tidying, expiring, lapsing, volume.watch_removals(env));
+    futures::join!(
+        crate::beats::keep_beating(&core),
+        crate::waits::keep_judging(&core),
+        tidying,
+        expiring,
+        lapsing,
+        volume.watch_removals(env)
+    );
 }

@@ -25,7 +25,7 @@ pub use crate::writer::{Clock, Directory, Permit, Refusal, Writer};
 pub use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.
-pub const VERSION: u64 = 7;
+pub const VERSION: u64 = 8;
 
 /// The room for calls, in words of eight bytes. The node applies all that it holds under its mutex.
 pub const RING_WORDS: usize = 32 << 10;

@@ -86,6 +86,8 @@ pub struct Shared {
     pub is_replaced: AtomicU32,
     /// The last part of each of `costs`.
     growths: [AtomicU64; 2],
+    /// For each slot, the last inode that has gone into a commit while it was leased.
+    pub committed: [AtomicU64; FILES],
 }
 
 impl Shared {

@@ -170,6 +170,11 @@ impl Writer {
         let mut file = *self.is_leased(shared, slot).then(|| self.file(slot)).ok_or(Refusal::Mount)?;
         let time = clock.date();
         let cost = file.apply(&call, time, shared.inline_bytes.load(Relaxed)).ok_or(Refusal::Mount)?;
+        // Other nodes' searches know of the file, so a call that may hide it must wait for a commit.
+        let rights = |file: &File| (file.mode & 0o444, file.uid, file.gid);
+        if shared.committed[slot].load(SeqCst) == file.ino && rights(&file) != rights(self.file(slot)) {
+            return Err(Refusal::Mount);
+        }
         self.publish(shared, clock, gate, &Record { slot, time, call }, cost)?;
         self.files[slot] = Some(file);
         Ok(())

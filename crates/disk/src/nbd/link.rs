@@ -47,6 +47,7 @@ pub struct Clogs {
     count: AtomicUsize,
     cleared: Signal,
     answers: AtomicUsize,
+    pub outage_ended: parking_lot::Mutex<Option<shoal_env::Instant>>,
 }
 
 impl Clogs {
@@ -202,7 +203,11 @@ impl Driver {
                     clog.get_or_insert_with(|| Clog::new(&store.clogs));
                 }
             };
+            let lost = store.env.now();
             (stream, welcome) = self.dialler.dial_and_watch(on_clog).await?;
+            if store.env.now() - lost >= TICK {
+                *store.clogs.outage_ended.lock() = Some(store.env.now());
+            }
             self.calls.reconnected();
             if welcome.progress.boot != boot {
                 store.env.marks().add(Mark::WritesResent, self.calls.store_restarted() as u64);

@@ -324,6 +324,10 @@ impl Disk for NbdDisk {
         self.ask(Control::Close).await.map(drop)
     }
 
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        *self.store.clogs.outage_ended.lock()
+    }
+
     async fn until_unclogged(&self) {
         self.store.clogs.until_none().await;
     }

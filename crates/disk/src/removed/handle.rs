@@ -245,6 +245,10 @@ impl Disk for Handle {
         Ok(progress == Progress::default() || pass_on!(self.has_reached(progress)).unwrap_or(true))
     }
 
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        self.disk()?.outage_ended()
+    }
+
     async fn until_unclogged(&self) {
         if let Some(disk) = self.disk() {
             let _ = self.unless_removed(futures::FutureExt::map(disk.until_unclogged(), Ok)).await;

@@ -15,6 +15,7 @@ use shoal_format::{Ino, Tag, codec};
 use shoal_node::{Batches, ChangeQuery, Changed, Count, Hit, Once, Pass, Query, Retag};
 
 use super::{Ask, IN_PROTOCOL, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Search, Told, contents, wrap};
+use crate::chores::open_for_chore;
 
 /// Any other file system refuses our `ioctl`s, each in its own way.
 pub fn explain_refusal(error: io::Error) -> io::Error {
@@ -27,7 +28,7 @@ pub fn explain_refusal(error: io::Error) -> io::Error {
 }
 
 /// Opening anything else could wait for ever, as with a FIFO.
-fn open_directory(path: &Path) -> io::Result<File> {
+pub fn open_directory(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
@@ -60,7 +61,7 @@ pub(super) struct Client {
 
 impl Client {
     pub(super) fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
-        Self::ask_at(open_directory(mount)?, ask)
+        Self::ask_at(open_for_chore(mount)?, ask)
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
@@ -191,7 +192,7 @@ fn pass_at(
 
 /// Every path from `mount` to each of these files that the caller can find, in order of inode.
 pub fn paths_of(mount: &Path, inos: impl IntoIterator<Item = Ino>) -> io::Result<Batches> {
-    let (dir, inos) = (open_directory(mount)?, Vec::from_iter(BTreeSet::from_iter(inos)));
+    let (dir, inos) = (open_for_chore(mount)?, Vec::from_iter(BTreeSet::from_iter(inos)));
     let asks = Vec::from_iter(inos.chunks(MAX_PATHS).map(|some| Ask::Paths(some.to_vec())));
     Ok(Box::new(asks.into_iter().flat_map(move |ask| {
         let client = dir.try_clone().and_then(|dir| Client::ask_at(dir, &ask));
@@ -204,7 +205,8 @@ pub fn counts(
     mount: &Path,
     key: Option<&[u8]>,
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Count>>> + use<>> {
-    let answers = Client::ask(mount, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
+    let answers =
+        Client::ask_at(open_directory(mount)?, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
     Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
 }
 
@@ -240,8 +242,7 @@ pub fn change_quota(dir: &Path, user: Option<u32>, change: shoal_node::LimitChan
 
 /// Waits for work that has one answer at most.
 pub(super) fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
-    let dir = open_directory(dir)?;
-    Client::ask_at(dir, ask)?.into_answers().find(|told| !matches!(told, Ok(Told::Working))).transpose()
+    Client::ask(dir, ask)?.into_answers().find(|told| !matches!(told, Ok(Told::Working))).transpose()
 }
 
 /// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.

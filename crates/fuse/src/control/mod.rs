@@ -27,10 +27,10 @@ use shoal_format::{Filter, Ino};
 use shoal_node::{ChangeQuery, Changed, Count, Hit, Retag};
 
 pub(crate) use self::client::Delay;
-pub(crate) use self::client::explain_refusal;
 pub use self::client::{
     change_quota, changes, counts, du, paths_of, query, query_after, quotas, retag, search, status,
 };
+pub(crate) use self::client::{explain_refusal, open_directory};
 pub use self::cold::{STAGE_FILE, answer_for_file, prune, release, stage, stage_file};
 pub use self::conversation::Conversation;
 pub use self::hold::HeldSnapshot;

@@ -4,7 +4,6 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use shoal_format::snapshot::{Problem, Summary, check_name};
 use shoal_format::{SnapshotId, codec};
@@ -64,7 +63,7 @@ fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
     if let Ask::Create(name) | Ask::Delete(name) = ask {
         check_name(name).map_err(|problem| io_error(failure(problem.into())))?;
     }
-    let dir = rustix::fs::open(mount, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let dir = crate::chores::open_for_chore(mount)?;
     let mut packet = codec::encode(ask);
     packet.resize(PACKET, 0);
     // SAFETY: the command names an argument of `PACKET` bytes, and `packet` is that long.

@@ -4,6 +4,8 @@
 //! class (`u16`), permissions (`u16`) and id (`u32`), all little-endian. Three of its entries mirror
 //! the mode's three triplets, and the two are changed together.
 
+use std::ops::Range;
+
 pub use shoal_format::inode::ACCESS_ACL;
 use shoal_format::inode::Inode;
 
@@ -148,13 +150,20 @@ pub struct Caller {
     pub groups: Vec<u32>,
     /// Whether a capability lets it read any file and search any directory. User 0 has no such right by itself.
     pub reads_everything: bool,
+    /// In another user namespace it has that right only over the files of these users and groups.
+    pub reads_within: Option<[Vec<Range<u64>>; 2]>,
     pub covered: Covered,
 }
 
 impl Caller {
     /// Sees everything.
-    pub const ROOT: Caller =
-        Caller { uid: 0, groups: Vec::new(), reads_everything: true, covered: Covered::new() };
+    pub const ROOT: Caller = Caller {
+        uid: 0,
+        groups: Vec::new(),
+        reads_everything: true,
+        reads_within: None,
+        covered: Covered::new(),
+    };
     pub(crate) const READ: u16 = 4;
     pub(crate) const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
@@ -164,9 +173,17 @@ impl Caller {
         self.may(Self::READ, dir, acl) && self.may(Self::SEARCH, dir, acl)
     }
 
-    /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities.
+    /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities for the whole mount.
     pub(crate) fn may(&self, wanted: u16, inode: &Inode, acl: Option<&[u8]>) -> bool {
         let grants = |allows: u16| allows & wanted == wanted;
+        let has = |all: &[Range<u64>], id: u32| all.iter().any(|ids| ids.contains(&id.into()));
+        if let Some([users, groups]) = &self.reads_within
+            && has(users, inode.uid)
+            && has(groups, inode.gid)
+            && grants(if inode.is_dir() { Self::READ | Self::SEARCH } else { Self::READ })
+        {
+            return true;
+        }
         if self.uid == inode.uid {
             return grants(inode.mode >> 6);
         }

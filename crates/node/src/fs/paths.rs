@@ -162,6 +162,10 @@ impl Node {
     ///
     /// It changes no answer, and may be given up at any time.
     pub async fn lock_path(&self, mut from: Ino, path: &[u8], aim: Aim, user: u32) {
+        // The leader would take its steps for needs.
+        if crate::txn::is_guessing() {
+            return;
+        }
         let names = names_in(path);
         let (mut names, aim) = leaders_part(&names, aim);
         loop {

@@ -190,6 +190,10 @@ impl Core {
 impl Node {
     /// [`Node::stat`], for a busy directory. Its writers keep their locks and commit nothing, as a rule.
     pub async fn stat_busy(&self, dir: Ino) -> Result<Attr> {
+        // A tally can't be declined, and would take the stamp of a silent writer.
+        if crate::txn::is_guessing() {
+            return Box::pin(self.stat(dir)).await;
+        }
         let stored = |txn: &mut Txn| {
             let file = File::load(txn, dir, Intent::Pass)?;
             Ok(file.is_joint.then(|| file.with_shown_mode(txn, file.stored_attr())))

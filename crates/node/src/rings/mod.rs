@@ -303,7 +303,12 @@ impl State {
     pub fn end_file_leases(&mut self) {
         for ring in &mut self.rings.all {
             ring.end_files(|leased| !leased.is_open || leased.is_carried || leased.file.has_sectors());
-            ring.files.iter_mut().flatten().for_each(|leased| leased.is_carried = leased.is_leased);
+            for (committed, leased) in ring.shared.committed.iter().zip(&mut ring.files) {
+                if let Some(leased) = leased {
+                    leased.is_carried = leased.is_leased;
+                    committed.store(leased.file.ino, SeqCst);
+                }
+            }
         }
     }
 

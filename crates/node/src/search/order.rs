@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, select};
 use shoal_format::inode::{FileType, Head, Inode, with_outline};
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::wire::{Call, Neighbours, Notice, Reply, Ticket};
+use shoal_format::wire::{Call, Reply, Ticket};
 use shoal_format::{Ino, Key, Kind};
 use smallvec::SmallVec;
 
@@ -195,17 +195,18 @@ impl State {
         })
     }
 
-    /// Whether somebody who can get into `other` may be unable to get into `dir`.
+    /// Whether somebody who stands in `other`, and can list it, may be unable to find a file in `dir`.
+    /// The way leads up to the first directory that is above both, and down from there.
     fn may_be_more_closed(&self, dir: Ino, other: Ino) -> bool {
-        let passed = Vec::from_iter(self.ancestry(other).take(MOST_CLIMBED).map(|(dir, _)| dir));
-        for (dir, inode) in self.ancestry(dir).take(MOST_CLIMBED) {
-            if dir == Ino::ROOT || passed.contains(&dir) {
-                return false;
-            } else if inode.is_none_or(|inode| Audience::of(&inode) != Audience::Everybody) {
-                break;
-            }
-        }
-        true
+        let [down, up] = [dir, other].map(|start| Vec::from_iter(self.ancestry(start).take(MOST_CLIMBED)));
+        let place = |dir: Ino| up.iter().position(|(passed, _)| *passed == dir);
+        let Some((depth, height)) = down.iter().enumerate().find_map(|(at, it)| Some((at, place(it.0)?)))
+        else {
+            return true;
+        };
+        let theirs = up[0].1.as_ref().map_or(Audience::Everybody, Audience::of);
+        let mut way = up[1..=height].iter().chain(&down[..depth]);
+        way.any(|(_, inode)| inode.as_ref().is_none_or(|inode| !Audience::of(inode).surely_includes(&theirs)))
     }
 
     /// Answers once nothing that we have changed beneath the ticket's directory is uncommitted.
@@ -288,7 +289,7 @@ impl Barrier {
     /// then see that ours had yet to come. But others may be waiting for those locks, so a slow try lets them go.
     pub async fn try_to_pass(&mut self, core: &Core, op: OpId, dirs: Vec<Ino>) -> Result<()> {
         let unpin = || core.with(|state| state.pin(op, Pins::new()));
-        let ask = |dir: &Ino| core.call(Call::Announce(*dir, Notice::Counting));
+        let ask = |dir: &Ino| core.have_all_committed_beneath(*dir);
         let mut asking = pin!(futures::future::try_join_all(Vec::from_iter(dirs.iter().map(ask))));
         let (replies, mut is_passed) = match core.env.timeout(self.patience(core), &mut asking).await {
             Ok(replies) => (replies?, true),
@@ -298,9 +299,8 @@ impl Barrier {
                 (asking.await?, false)
             }
         };
-        for (dir, reply) in dirs.iter().zip(replies) {
-            // That is what the leader says if some node hasn't answered.
-            if matches!(reply, Reply::Kept(Neighbours::ALL)) && !self.cleared.contains(dir) {
+        for (dir, have_all) in dirs.iter().zip(replies) {
+            if !have_all && !self.cleared.contains(dir) {
                 unpin();
                 lock_names_beneath(core, *dir).await?;
                 self.cleared.push(*dir);
@@ -349,10 +349,7 @@ async fn lock_or_outwait(core: &Core, top: Ino) -> Result<()> {
     let asking = async {
         loop {
             core.env.sleep(core.settings.lease / 4).await;
-            if !matches!(
-                core.call(Call::Announce(top, Notice::Counting)).await?,
-                Reply::Kept(Neighbours::ALL)
-            ) {
+            if core.have_all_committed_beneath(top).await? {
                 return Ok(());
             }
         }

@@ -6,6 +6,7 @@
 //! it changes anything (`attempt`) it has every lock, and the space for its commit.
 
 mod attempt;
+mod guessing;
 mod miss;
 mod op;
 
@@ -24,6 +25,7 @@ use shoal_format::{Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
 use smallvec::SmallVec;
 
+pub use self::guessing::{as_guess, is_guessing};
 pub use self::miss::{Miss, Step, Stop};
 use self::op::Op;
 use crate::items::{Unknown, Value};

@@ -155,7 +155,7 @@ impl Core {
         mut body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> Result<T> {
         let mut op = Op::new(self, pages_of);
-        (op.among, op.urgency) = (among, urgency);
+        (op.among, op.urgency) = (among, if super::is_guessing() { Urgency::Guess } else { urgency });
         let mut chores_turn = None;
         let (output, untold, watched) = loop {
             let (wait, outboxes) = {

@@ -13,6 +13,7 @@
 
 mod away;
 mod commits;
+mod congestion;
 mod forfeits;
 mod knocks;
 mod leases;
@@ -31,7 +32,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use shoal_disk::{Result, Volume};
-use shoal_env::{Env, Instant, Mark, Milestone, Signal};
+use shoal_env::{Delivery, Env, Instant, Mark, Milestone, Packets, Signal};
 use shoal_format::accounts::Standing;
 use shoal_format::record::Record;
 use shoal_format::spread::LockMap;
@@ -74,6 +75,7 @@ pub struct Members {
     pub roster: Mutex<Roster>,
     pub notices: Notices,
     wardens: Wardens,
+    congestion: Mutex<congestion::Congestion>,
     pub lock_servers: LockServers,
     countdowns: Countdowns,
     /// A member has been closed.
@@ -115,6 +117,7 @@ impl Members {
             roster,
             notices,
             wardens: Wardens::default(),
+            congestion: Mutex::default(),
             lock_servers,
             countdowns,
             closed,
@@ -126,6 +129,21 @@ impl Members {
 
     pub fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> T {
         change(&mut self.roster.lock())
+    }
+
+    /// Gives what to call whenever bytes arrive on one of a node's connections.
+    pub fn listen_to(self: Arc<Self>, who: Incarnation, connection: Delivery) -> impl FnMut(&[u8]) {
+        let (mut noted, mut counted) = (None, Packets::default());
+        move |_| {
+            let now = self.env.now();
+            if noted.is_none_or(|noted| now - noted >= self.settings.heartbeat / 2) {
+                noted = Some(now);
+                self.with_roster(|roster| roster.note_bytes(who, now));
+                if let Some(all) = connection.packets() {
+                    self.congestion.lock().count(who, all.since(std::mem::replace(&mut counted, all)));
+                }
+            }
+        }
     }
 
     /// Has the servers of `map` grant the locks on keys, or with `None` ourselves. To the nodes it is like a failover.
@@ -213,6 +231,7 @@ pub async fn watch(
         let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
         let now = env.now();
         let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
+        outages.note_congestion(members.congestion.lock().is_present(settings.lease, now), now);
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > settings.longest_silence();
@@ -281,13 +300,14 @@ fn judge(
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
-    let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
+    let is_anyone_missed = !outages.is_congested
+        && unclosed().any(|(_, seat)| outages.silence(seat.last_sign(), now) > with_slack(patience));
     // The silence of a node that is evicted, dead or fenced is no sign that we are cut off.
     let counts = |(who, seat): &(&Incarnation, &Seat)| {
         !members.has_evicted(**who) && seat.died.is_none() && !roster.is_forfeiting(**who)
     };
     let open = || unclosed().filter(counts);
-    let is_heard = |seat: &Seat| seat.has_spoken() && now - seat.last_heard <= patience / 2;
+    let is_heard = |seat: &Seat| seat.has_spoken() && now - seat.last_sign() <= patience / 2;
     // If its machine answers, it isn't we who are cut off. But that passes, so it must not start the turns over.
     let may_be_reached = |(who, seat): &(&Incarnation, &Seat)| {
         is_heard(seat) || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
@@ -299,6 +319,7 @@ fn judge(
     }
 
     let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
+    let is_anyone_pressing = open().any(|(_, seat)| seat.presses && now - seat.last_heard <= settings.lease);
     let (mut silent, mut must_move) = (Vec::new(), false);
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let is_among = |holders: &BTreeSet<_>| seat.holder.is_some_and(|holder| holders.contains(&holder));
@@ -306,9 +327,10 @@ fn judge(
             || is_among(&awaited.file_lockers)
             || members.lock_servers.await_hello_of(*who)
             || members.notices.awaits_commit_of(*who);
-        let is_needed =
+        let is_awaited =
             is_fence_needed || is_among(&awaited.holders) || members.lock_servers.await_node(*who);
-        let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
+        let is_needed = is_awaited && is_anyone_pressing;
+        let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;

@@ -33,6 +33,7 @@ pub struct Outages {
     silent_majority: BTreeMap<Incarnation, Instant>,
     listening_since: Instant,
     grace_ends: Instant,
+    pub is_congested: bool,
 }
 
 impl Outages {
@@ -47,6 +48,7 @@ impl Outages {
             silent_majority: BTreeMap::new(),
             listening_since: now,
             grace_ends: now,
+            is_congested: false,
         }
     }
 
@@ -57,7 +59,7 @@ impl Outages {
             self.excuse(now - began, now);
         }
         let greeted = seats.values().filter(|seat| seat.has_spoken());
-        let heard = greeted.map(|seat| seat.last_heard).fold(self.heard, Instant::max);
+        let heard = greeted.map(Seat::last_sign).fold(self.heard, Instant::max);
         if heard - self.heard > self.longest_gap {
             self.excuse_silence(self.heard, heard);
         } else if self.heard == self.began && heard > self.began {
@@ -73,6 +75,14 @@ impl Outages {
         let silent = seats.iter().filter(|(_, seat)| now - seat.last_heard > self.longest_gap);
         if 2 * silent.clone().count() > seats.len() {
             self.silent_majority = silent.map(|(who, seat)| (*who, seat.last_heard)).collect();
+        }
+    }
+
+    /// While the leader's link is [congested](super::congestion), silence is nobody's fault.
+    pub fn note_congestion(&mut self, is_present: bool, now: Instant) {
+        self.is_congested = is_present;
+        if is_present {
+            self.excuse(Duration::ZERO, now);
         }
     }
 

@@ -35,6 +35,10 @@ pub struct Seat {
     pub holder: Option<Holder>,
     /// Every lease that it has was asked for before this.
     pub last_heard: Instant,
+    /// When any bytes last came from it.
+    last_bytes: Option<Instant>,
+    /// By its last heartbeat, one of its programs may be waiting, and it reaches every store.
+    pub presses: bool,
     /// It may hold locks from an earlier leader or map, and hasn't said which.
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
@@ -60,6 +64,8 @@ impl Seat {
         Self {
             holder: None,
             last_heard: now,
+            last_bytes: None,
+            presses: false,
             undeclared: false,
             closing: false,
             died: None,
@@ -73,9 +79,14 @@ impl Seat {
         }
     }
 
-    /// Whether it has got through to this leader, so that `last_heard` is a time when it did.
+    /// Whether it has got through to this leader, so that [`Seat::last_sign`] is a time when it did.
     pub fn has_spoken(&self) -> bool {
-        self.holder.is_some() || self.long_hellos > 0
+        self.holder.is_some() || self.long_hellos > 0 || self.last_bytes.is_some()
+    }
+
+    /// When it last showed that it is there. Its heartbeats may be queued behind what did that.
+    pub fn last_sign(&self) -> Instant {
+        self.last_heard.max(self.last_bytes.unwrap_or_default())
     }
 }
 
@@ -139,6 +150,13 @@ impl Roster {
             seat.long_hellos = seat.long_hellos.saturating_add(1);
             seat.long_hellos <= EXCUSED_HELLOS
         })
+    }
+
+    /// This keeps others from its locks, but not beyond `absence_timeout` after its last heartbeat.
+    pub fn note_bytes(&mut self, who: Incarnation, now: Instant) {
+        if let Some(seat) = self.seats.get_mut(&who).filter(|seat| seat.long_hellos <= EXCUSED_HELLOS) {
+            seat.last_bytes = Some(now);
+        }
     }
 
     /// Ends its silence, as a welcome does. It gets no lease by this.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
-use shoal_env::{Mark, Outbox};
+use shoal_env::{FrameReader, Mark, Outbox};
 use shoal_format::features::Outdated;
 use shoal_format::forfeit::Forfeited;
 use shoal_format::record::Record;
@@ -43,6 +43,28 @@ pub enum Peer {
         name: String,
         threads: u64,
     },
+}
+
+/// While a long one is arriving, neither end takes the other for silent.
+pub async fn read_hello(
+    parts: &Arc<Parts>,
+    reader: &mut FrameReader,
+    outbox: &Outbox,
+) -> io::Result<Vec<u8>> {
+    let (parts, outbox, mut noted) = (parts.clone(), outbox.clone(), None);
+    reader.on_bytes(move |front| {
+        let now = parts.env.now();
+        if now - *noted.get_or_insert(now) >= WORKING_INTERVAL {
+            noted = Some(now);
+            outbox.send(&Greeting::Working);
+            if let Some(who) = Hello::resumer(front, parts.volume.id()) {
+                parts.members.with_roster(|roster| roster.note_bytes(who, now));
+            }
+        }
+    });
+    let hello = reader.read_bytes().await;
+    reader.on_bytes(|_| ());
+    hello
 }
 
 /// Answers a hello. The entry is to be kept for as long as the connection is.

@@ -14,11 +14,11 @@ use std::sync::Arc;
 use shoal_disk::Volume;
 use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Stream};
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Greeting, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::debug;
 
-use self::greeting::{Peer, greet};
+use self::greeting::{Peer, greet, read_hello};
 use crate::backlog::Backlog;
 use crate::compact::Compactor;
 use crate::election::Heartbeat;
@@ -83,8 +83,8 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         env.timeout(patience, shoal_env::handshake::as_server(env, stream)).await??;
     let mut writing = Box::pin(writing);
     let greeting = async {
-        let hello = reader.read_bytes_with(|| outbox.send(&Greeting::Working));
-        greet(parts, release, &env.timeout(patience, hello).await??, &outbox).await
+        let hello = env.timeout(patience, read_hello(parts, &mut reader, &outbox)).await??;
+        greet(parts, release, &hello, &outbox).await
     };
     let (peer, entry) = tokio::select! {
         biased;
@@ -92,6 +92,12 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         written = &mut writing => return written,
     };
     entry.iter().for_each(|entry| entry.note_key(key));
+    if let Some(Peer::Node(who, ..) | Peer::Searcher(who)) = peer
+        // An older node that lacks a store stops only its heartbeats.
+        && outbox.protocol() >= 17
+    {
+        reader.on_bytes(parts.members.clone().listen_to(who, delivery));
+    }
     let peer = match (peer, parts.searches.clone()) {
         (Some(Peer::Searcher(who)), searches) => {
             return search::serve(searches, who, reader, outbox, writing).await;
