@@ -9,3 +9,12 @@
 **Tests.** The trials `search-misses-a-file-that-never-left`, `search-gives-a-path-that-never-was` and `search-crosses-its-own-nodes-rename`; `sim/order.rs`. The simulation's model had let a path be made of any unsynced versions. It now knows the order of the calls.
 
 **The cost.** See the decision.
+
+## A silent node's links and tags
+
+A review found two changes that a silent node could commit after another had moved a directory above them. The mover takes only names from it, and these change no committed name.
+
+**A hard link** did make a search miss a file (`search-misses-a-paused-nodes-link`). A committed file's first link into another directory now returns only once it is committed, so `cp -al` takes a commit for each file.
+The link could have marked the old name as changed instead. That is free, but the mover would then end the node. Or the mover could have waited for the node, but it can't tell a link from a plain write.
+
+**A change of tags** is no breach. It bears on no path or permission, and a search owes nothing to tags that aren't synced: it gives the same answer if that node dies.

@@ -1,4 +1,4 @@
-# U9: a firewall before a warden's port leaves mapped pages stale (open)
+# U9: a firewall before a warden's port leaves mapped pages stale
 
 **How it shows.** A review of the documents suspected it. We dropped packets to a warden's port, stopped it with its node, and killed the leader. Another node overwrote a file, and the first node's mapping kept the old bytes.
 
@@ -6,6 +6,12 @@
 
 **Cause.** To that leader, a port that drops packets looks like a machine without power, as in [K7](W23-no-time-limits.md#what-is-the-platforms). But here the machine is up, and nothing had warned of the firewall.
 
-**Fix.** None was tried. The servers could try the port when a node joins, and refuse the node or its mappings. A fixed port would let an operator open it.
+**Fix.** The leader names its standbys to each warden, which keeps a connection with each. Those go outwards, as the node's own do. The standby that takes over goes on with that connection.
+Trying the port when a node joins would miss a firewall that comes later, and could only refuse nodes that work well, such as those behind NAT.
 
-**Test.** The trial `warden-behind-a-firewall` is expected to fail. Stale ACLs, and a `sendfile` that stops at an old end, weren't tried.
+**Test.** `warden-behind-a-firewall`.
+
+**Cost.** An idle connection from each mount to each standby. A standby now always accepts connections, and hangs up on a node that comes too early, which dials again.
+
+**Still open.** A server that starts after the warden has stopped has no such connection (`warden-behind-a-firewall-and-a-new-server`). Nothing that it sends is answered, and nothing arrives, just as if the machine had lost power.
+To wait would stop the cluster after every such loss of power, until an operator evicted the node.

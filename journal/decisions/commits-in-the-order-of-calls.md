@@ -35,9 +35,8 @@ An independent test broke the first version in three ways, each now a trial:
 
 ## What is left
 
-- A silent node's unsynced hard link or change of tags beneath the directory is committed after the move. Taking the inodes' locks would catch those, but would also end a node that had only written there.
+- A silent node's unsynced change of tags beneath the directory is committed after the move. Taking the inodes' locks would catch those, but would also end a node that had only written there.
 - A node that can't commit holds up every move, if it has changed a file whose other names it hasn't cached.
-- Under `shoal run`, `fchmod` of a file that was made in the last two seconds, and is still open, doesn't wait for its commit.
 - Listing a vast subtree takes longer than a lease. It ends early when the node is back or closed. Asking the lock servers what the silent node holds would bound it.
 
 ## The cost

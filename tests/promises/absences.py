@@ -47,9 +47,9 @@ def stakes(history: History, life: Life, since: float) -> Iterator[Line]:
     """Its calls that may have left something uncommitted or locked."""
     for call in history.calls:
         is_read = ("saw" in call or "end" in call or "hits" in call) and "change" not in call
-        if call["life"] == life.name and call.get("t1", NEVER) > since and not is_read:
-            if "change" not in call or call["change"].synced == NEVER:
-                yield call
+        is_synced = "change" in call and call["change"].synced < NEVER
+        if call["life"] == life.name and call.get("t1", NEVER) > since and not is_read and not is_synced:
+            yield call
 
 
 def was_wanted(history: History, life: Life, silent_from: float, commit_s: float) -> bool:

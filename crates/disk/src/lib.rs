@@ -221,6 +221,11 @@ pub trait Disk: Send + Sync {
     /// Small requests, such as those about the lead, don't show that.
     async fn until_unclogged(&self) {}
 
+    /// What is free on the file system that holds the disk, if the disk could outgrow that.
+    async fn host_room(&self) -> Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// When this process last got a connection back that it had lacked for a second or more.
     fn outage_ended(&self) -> Option<shoal_env::Instant> {
         None

@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use shoal_format::codec;
 use shoal_format::limits::{MAX_MESSAGE, PROTOCOL_VERSION};
 use shoal_format::release::speaking;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf,
+};
 use tokio::sync::mpsc;
 
 use crate::Stream;
@@ -32,6 +34,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     pub async fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
         self.read_up_to(MAX_MESSAGE).await
+    }
+
+    /// Returns once there is something to read, or the stream has ended. It is safe to cancel.
+    pub async fn stirs(&mut self) {
+        let _ = self.0.fill_buf().await;
     }
 
     /// It replaces any earlier listener.

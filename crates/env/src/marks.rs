@@ -262,6 +262,8 @@ pub enum Mark {
 pub enum Milestone {
     /// This node is now that incarnation.
     Became(Incarnation),
+    /// The call that is being polled has changed a name, and may yet wait before it returns.
+    TookEffect,
     /// The node's operations since the last of these will be its commit with this counter.
     Froze { counter: u64 },
     /// An incarnation is durably closed, and this was its last commit. May be repeated.

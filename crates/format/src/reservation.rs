@@ -215,6 +215,8 @@ pub enum Control {
     Claimed(Option<Note>),
     /// From the leader of an upgraded volume: have the disk's end give away a copy that was cut short. Since protocol 17.
     MarkEnd,
+    /// Asks for [`Answer::host_room`]. Since protocol 17.
+    HostRoom,
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -232,6 +234,8 @@ pub struct Answer {
     pub revoked: Vec<KeyId>,
     /// For [`Control::Claimed`].
     pub claimed: Since<17, Option<Note>>,
+    /// For [`Control::HostRoom`]: what is free on the file system that holds the disk, if the disk could outgrow that.
+    pub host_room: Since<17, Option<u64>>,
 }
 
 /// What all clients together have asked of a store since it started.

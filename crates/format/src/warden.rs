@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ino;
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ToWarden {
     /// The leader now waits for this warden.
     Welcome,
@@ -15,6 +15,8 @@ pub enum ToWarden {
     Probe,
     /// The node's lease is over. Answered by [`FromWarden::Cleared`] with the same number, which is never 0.
     Ask(u64),
+    /// The warden is to keep a connection with each of these servers, in case it takes over. Since protocol 17.
+    Standbys(Vec<String>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

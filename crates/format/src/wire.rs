@@ -811,6 +811,8 @@ pub struct News {
     pub quotas: crate::quota::Bulletin,
     /// How many keys are revoked. The first disk says which.
     pub revoked: crate::release::Since<17, usize>,
+    /// The part of `free_bytes` that the file systems beneath sparse disks have no room for.
+    pub unbacked_bytes: release::Since<17, u64>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

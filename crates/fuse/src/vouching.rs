@@ -4,7 +4,8 @@
 //! A warden that is stopped or busy therefore needs to do nothing to be waited for.
 //!
 //! Only a node that runs can tell its warden of a new leader. So the warden also listens at a `port`, where that leader finds it.
-//! So does the leader of a copy of the volume, which the node never joins. It is told not to wait once another leader has renewed the lease.
+//! In case a firewall is in the way, it keeps a connection with each standby too.
+//! The leader of a copy of the volume, which the node never joins, also comes to that port. It is told not to wait once another leader has renewed the lease.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -69,6 +70,8 @@ struct Desk {
     welcomed: Arc<()>,
     /// Those of all connections, by serials.
     outboxes: Mutex<BTreeMap<u64, Outbox>>,
+    /// What keeps us connected to each standby. `None` once we have hung up.
+    standbys: Mutex<Option<BTreeMap<String, Job>>>,
 }
 
 /// Lists a connection's outbox until it is dropped.
@@ -129,6 +132,7 @@ impl Voucher {
                 listening,
                 welcomed,
                 outboxes,
+                standbys: Mutex::default(),
             }),
             calling: None,
             called: Default::default(),
@@ -140,21 +144,18 @@ impl Voucher {
         let called = (leader.clone(), codec::encode(&hello.purpose));
         *self.desk.hello.lock() = Some(hello);
         // To close a connection says that we have gone.
-        if std::mem::replace(&mut self.called, called) == self.called {
+        let former = std::mem::replace(&mut self.called, called);
+        if former == self.called {
             return;
         }
+        let is_same_node = former.1 == self.called.1;
+        self.desk
+            .standbys
+            .lock()
+            .get_or_insert_default()
+            .retain(|standby, _| is_same_node && *standby != leader);
         self.calling.take().into_iter().for_each(Job::stop);
-        let desk = self.desk.clone();
-        let calling = async move {
-            let mut pause = PAUSES[0];
-            loop {
-                let began = desk.env.now();
-                let _ = desk.dial(&leader).await;
-                pause = if desk.env.now() - began > PAUSES[1] { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
-                desk.env.sleep(pause).await;
-            }
-        };
-        self.calling = Some(Job::start(&self.desk.env, calling));
+        self.calling = Some(self.desk.keep_dialling(leader));
     }
 
     /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for as long as the port is open.
@@ -176,6 +177,8 @@ impl Voucher {
     /// No leader waits any longer. The end of this process tells the present one the same, but only once every drop has ended.
     pub fn hang_up(self) {
         self.calling.into_iter().for_each(Job::stop);
+        let standbys = self.desk.standbys.lock().take();
+        standbys.into_iter().flat_map(BTreeMap::into_values).for_each(Job::stop);
         let listening = self.desk.listening.lock().take();
         listening.into_iter().for_each(Job::stop);
         self.desk.port.close();
@@ -212,6 +215,28 @@ impl Voucher {
 }
 
 impl Desk {
+    fn keep_dialling(self: &Arc<Self>, server: String) -> Job {
+        let desk = self.clone();
+        Job::start(&self.env, async move {
+            let mut pause = PAUSES[0];
+            loop {
+                let began = desk.env.now();
+                let _ = desk.dial(&server).await;
+                pause = if desk.env.now() - began > PAUSES[1] { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
+                desk.env.sleep(pause).await;
+            }
+        })
+    }
+
+    fn follow_standbys(self: &Arc<Self>, addresses: Vec<String>) {
+        if let Some(standbys) = &mut *self.standbys.lock() {
+            standbys.retain(|address, _| addresses.contains(address));
+            for address in addresses {
+                standbys.entry(address).or_insert_with_key(|address| self.keep_dialling(address.clone()));
+            }
+        }
+    }
+
     async fn dial(self: &Arc<Self>, leader: &str) -> io::Result<()> {
         let stream = self.env.timeout(PATIENCE, self.env.connect(leader)).await??;
         if let Some(own) = shoal_env::own_address(&stream).filter(|_| self.address.get().is_none()) {
@@ -233,7 +258,7 @@ impl Desk {
         Ok(())
     }
 
-    async fn converse(&self, stream: Stream) -> io::Result<()> {
+    async fn converse(self: &Arc<Self>, stream: Stream) -> io::Result<()> {
         let (mut reader, outbox, writing) =
             self.env.timeout(PATIENCE, shoal_env::handshake::as_client(&self.env, stream)).await??;
         let reading = async {
@@ -252,6 +277,7 @@ impl Desk {
                         self.open_files.note_welcome();
                     }
                     ToWarden::Probe => {}
+                    ToWarden::Standbys(addresses) => self.follow_standbys(addresses),
                     // A leader that had renewed the lease since would have a new question, and ignore this answer.
                     ToWarden::Ask(number) if asked.0 == number && asked.1 < *self.lease_began.lock() => {
                         self.question.lock().take_if(|latest| latest.1 == number);

@@ -29,6 +29,8 @@ pub struct Link {
     pub has_unsafe_sendfile: bool,
     /// Likewise: see [`crate::waits`].
     pub presses: bool,
+    /// When a server last had a program's request made again, in place of keeping it waiting.
+    pub put_off: Option<Instant>,
     /// The leader that last welcomed us.
     pub leader: String,
     outbox: Option<Outbox>,
@@ -166,16 +168,17 @@ impl Link {
     /// Whether a request that a program may be waiting for has had no answer for so long.
     pub fn has_waited(&self, time: Duration, now: Instant) -> bool {
         let mut old = self.pending.values().filter(|it| now - it.sent >= time);
-        old.any(|pending| match &pending.message {
-            ToServer::Call {
-                call: Call::Heartbeat { .. } | Call::ManageSnapshots(_) | Call::Totals(_),
-                ..
-            } => false,
-            ToServer::Acquire { needs, .. } => needs.iter().any(|need| !need.is_optional.0),
-            ToServer::Look { need: Some(need), .. } => !need.is_optional.0,
-            ToServer::Walk { walk, .. } => walk.for_user.is_none(),
-            _ => true,
-        })
+        self.put_off.is_some_and(|last| now - last <= 4 * time)
+            || old.any(|pending| match &pending.message {
+                ToServer::Call {
+                    call: Call::Heartbeat { .. } | Call::ManageSnapshots(_) | Call::Totals(_),
+                    ..
+                } => false,
+                ToServer::Acquire { needs, .. } => needs.iter().any(|need| !need.is_optional.0),
+                ToServer::Look { need: Some(need), .. } => !need.is_optional.0,
+                ToServer::Walk { walk, .. } => walk.for_user.is_none(),
+                _ => true,
+            })
     }
 
     /// Whether a call of this kind is unanswered.

@@ -31,11 +31,6 @@ impl<T> Duty<T> {
         self.changed.until(|| self.get().filter(|present| wanted(present))).await
     }
 
-    /// Waits until there is none.
-    pub async fn idle(&self) {
-        self.changed.when(|| self.get().is_none()).await
-    }
-
     /// Runs `work` for as long as `this` is the present one.
     pub async fn during(&self, this: &Arc<T>, work: impl Future) {
         tokio::select! {

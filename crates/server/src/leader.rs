@@ -148,6 +148,7 @@ impl Leader {
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state, settings, holds));
+        space::measure_hosts(&allocator, &volume).await?;
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(
@@ -428,6 +429,7 @@ impl Leader {
             env.start(Lane::Bulk, parts.accountant.clone().keep_exact()),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
+            env.start(Lane::Prompt, space::watch_hosts(allocator.clone(), volume.clone(), settings.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.scrubber.clone().run()),
             env.start(Lane::Bulk, parts.reporter.remover.clone().run()),
@@ -441,6 +443,10 @@ impl Leader {
         ];
         duties.extend(TIERS.map(|tier| env.start(Lane::Bulk, compact::run_lane(compactor.clone(), tier))));
         let mut troubles = Troubles::new(env, parts.backlog.clone());
+        let (workers, told) = (parts.hiring.workers.clone(), members.clone());
+        duties.push(env.start(locks::LANE, async move {
+            match workers.follow_helpers(|all| told.note_standbys(all)).await {}
+        }));
         let workers = parts.hiring.workers.clone();
         let servers = move || workers.count();
         let own_turn = stepped_aside.map(|then| parts.term.0.saturating_sub(then.0));

@@ -153,6 +153,7 @@ impl Server {
         let (watched, env) = (observer.clone(), self.env.clone());
         let _watching =
             self.env.start(shoal_env::Lane::Prompt, async move { watched.watch_removals(&env).await });
+        let leading = Arc::<duty::Duty<_>>::default();
         let prober = election::Prober::new(&self.env, &self.settings);
         let mut candidate =
             election::Candidate { prober, stepped_aside: None, has_seen_led: false, failed_terms: 0 };
@@ -171,7 +172,7 @@ impl Server {
                             biased;
                             () = replaced.notified() => {}
                             unfit = workers::helping::help(&self.env, &self.settings, &observer, &address) => break unfit,
-                            never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
+                            never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &leading, &mut *listener) => match never {},
                         }
                     }
                 };
@@ -222,6 +223,7 @@ impl Server {
                 Ok(leader) => {
                     (candidate.has_seen_led, candidate.failed_terms) = (true, 0);
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
+                    leading.set(Some(leader.reporter().members.clone()));
                     leader
                         .lead(
                             &mut *listener,
@@ -234,6 +236,7 @@ impl Server {
                 Err(error) => Err(error),
             };
             let term = *self.leading.0.lock();
+            leading.set(None);
             self.announce(None);
             patience = match ending {
                 Ok(Ending::Stopped) => return Ok(()),

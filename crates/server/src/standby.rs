@@ -1,22 +1,29 @@
 //! A standby's port. Nodes come there to search or to take locks, while the leader has given us those duties.
 //!
-//! With neither, we accept no connection: those who come expect us to be about to lead.
+//! Wardens come too. If we take over while one is stopped, its connection tells us that its machine is still up.
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 use shoal_disk::Volume;
-use shoal_env::{Env, Lane, Listener, Side, Stream};
+use shoal_env::{Delivery, Env, FrameReader, Lane, Listener, Outbox, Side, Stream};
+use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Greeting, Hello, Purpose};
-use shoal_format::{Settings, VolumeId};
+use shoal_format::{Incarnation, Settings, VolumeId};
 
 use crate::duty::Duty;
 use crate::locks;
+use crate::members::Members;
 use crate::search::{self, Followed, Searches};
 use crate::spread::{self, LockServer};
+
+/// These keep a firewall from forgetting an idle connection, and end one whose machine has gone.
+const BETWEEN_PROBES: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Duties {
@@ -24,6 +31,7 @@ struct Duties {
     volume: VolumeId,
     searches: Arc<Duty<Searches>>,
     locks: Arc<Duty<LockServer>>,
+    leading: Arc<Duty<Members>>,
 }
 
 /// Runs until it is dropped.
@@ -33,10 +41,16 @@ pub async fn serve(
     observer: &Volume,
     address: &str,
     followed: &Followed,
+    leading: &Arc<Duty<Members>>,
     listener: &mut dyn Listener,
 ) -> Infallible {
-    let duties =
-        Duties { env: env.clone(), volume: observer.id(), searches: Arc::default(), locks: Arc::default() };
+    let duties = Duties {
+        env: env.clone(),
+        volume: observer.id(),
+        searches: Arc::default(),
+        locks: Arc::default(),
+        leading: leading.clone(),
+    };
     let Duties { searches, locks, .. } = &duties;
     let following = search::follow(
         env.clone(),
@@ -51,28 +65,12 @@ pub async fn serve(
         let (settings, observer) = (settings.clone(), observer.clone());
         env.start(locks::LANE, spread::offer(env.clone(), settings, observer, address.into(), locks.clone()))
     });
-    loop {
-        tokio::select! {
-            biased;
-            _ = searches.begun(|_| true) => {}
-            _ = locks.begun(|_| true) => {}
-        }
-        let resting = async {
-            while searches.get().is_some() || locks.get().is_some() {
-                searches.idle().await;
-                locks.idle().await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = resting => {}
-            never = shoal_env::serve(env, listener, |stream| admit(duties.clone(), stream)) => match never {},
-        }
-    }
+    shoal_env::serve(env, listener, |stream| admit(duties.clone(), stream)).await
 }
 
 /// Anybody who takes us for the leader is hung up on.
 async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, ()>> {
+    let delivery = Delivery::of(&stream);
     let stream = duties.env.secure(stream, Side::Server).await?;
     let (_, (mut reader, outbox, writing)) = shoal_env::handshake::as_server(&duties.env, stream).await?;
     let purpose = match reader.read().await {
@@ -91,6 +89,41 @@ async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, 
             let serving = spread::serve(server.clone(), hello, reader, outbox, writing);
             Ok(async move { duties.locks.during(&server, serving).await }.boxed())
         }
+        (Some(Purpose::Warden(who)), _) => {
+            let (parked, Duties { env, leading, .. }) = (Parked { who, reader, outbox, delivery }, duties);
+            // It must outlast our time as a standby.
+            env.clone().detach(locks::LANE, async move {
+                select(pin!(parked.keep(&env, &leading)), pin!(writing)).await;
+            });
+            Ok(async {}.boxed())
+        }
         _ => Err(io::Error::other("we don't lead")),
+    }
+}
+
+/// A warden's connection, from its hello until we lead or the warden leaves.
+struct Parked {
+    who: Incarnation,
+    reader: FrameReader,
+    outbox: Outbox,
+    delivery: Delivery,
+}
+
+impl Parked {
+    async fn keep(self, env: &Env, leading: &Duty<Members>) -> io::Result<()> {
+        let Self { who, mut reader, outbox, delivery } = self;
+        let _listens: FromWarden = env.timeout(BETWEEN_PROBES, reader.read()).await??;
+        let members = loop {
+            tokio::select! {
+                biased;
+                members = leading.begun(|_| true) => break members,
+                () = reader.stirs() => return Ok(()),
+                () = env.sleep(BETWEEN_PROBES) => outbox.send(&ToWarden::Probe),
+            }
+        };
+        if !members.hears_warden_of(who) {
+            leading.during(&members, members.hear_warden(who, reader, outbox, delivery)).await;
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,9 @@
 //! A node as an application uses it, with the model looking on. A wrong answer ends the run.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -48,26 +51,48 @@ impl Drop for Pending<'_> {
 }
 
 impl Client {
+    /// Returns as a change takes effect, so that a scenario can strike before the waits that may follow.
     pub async fn call(&self, op: Op) -> Result<Answer> {
-        tracing::trace!("calling {op:?}");
-        let pending = Pending(&self.judge, self.judge.model.lock().begin(self.id, op.clone()));
-        let outcome = op.perform(&self.node).await;
-        tracing::debug!("{op:?} gives {outcome:?}");
-        self.judge.rule(|model| model.end(pending.1, outcome.as_ref()));
-        outcome
+        self.perform(op, false).await
     }
 
-    /// [`Client::call`] returns as a change takes effect. This also waits until searches know of it, as a program's call does.
-    pub async fn call_in_full(&self, op: Op) -> Result<()> {
-        let began = self.judge.model.lock().now();
-        self.call(op.clone()).await?;
-        match op {
-            Op::Rename { from, to, .. } => self.node.searches_know_of_rename(from.0, to.0).await?,
-            Op::Permit { ino, .. } => drop(self.node.searches_know(ino).await?),
-            _ => return Ok(()),
+    /// Returns when a program's call would: once other nodes' kernels and searches know of the change.
+    pub async fn call_in_full(&self, op: Op) -> Result<Answer> {
+        self.perform(op, true).await
+    }
+
+    async fn perform(&self, op: Op, in_full: bool) -> Result<Answer> {
+        tracing::trace!("calling {op:?}");
+        let pending = Pending(&self.judge, self.judge.model.lock().begin(self.id, op.clone()));
+        // Others can see a rename while its call still waits for kernels and searches.
+        let (mut performing, mut due) = (pin!(op.perform(&self.node)), None);
+        let polling = poll_fn(|context| {
+            self.judge.model.lock().took_effect = false;
+            let polled = performing.as_mut().poll(context);
+            if polled.is_pending() && self.judge.model.lock().took_effect {
+                self.judge.rule(|model| model.end_early(pending.1).map(|answer| due = Some(answer)));
+                if let Some(answer) = due.clone().filter(|_| !in_full) {
+                    return Poll::Ready(Ok(answer));
+                }
+            }
+            polled
+        });
+        let outcome = polling.await;
+        tracing::debug!("{op:?} gives {outcome:?}");
+        self.judge.rule(|model| match (due, &outcome) {
+            (None, outcome) => model.end(pending.1, outcome.as_ref()),
+            (Some(due), Ok(got)) if due == *got => Ok(()),
+            (Some(due), Ok(got)) => Err(format!("{op:?} gave {got:?}; expected {due:?}")),
+            (Some(_), Err(error)) => model.failed(self.id, error),
+        });
+        if in_full && outcome.is_ok() && matches!(op, Op::Rename { .. } | Op::Permit { .. }) {
+            if let Op::Permit { ino, .. } = op {
+                let known = self.node.searches_know(ino).await;
+                known.inspect_err(|error| self.judge.rule(|model| model.failed(self.id, error)))?;
+            }
+            self.judge.rule(|model| model.binds_searches(pending.1));
         }
-        self.judge.rule(|model| model.binds_searches(began));
-        Ok(())
+        outcome
     }
 
     pub fn close(&self, ino: Ino) {

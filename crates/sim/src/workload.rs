@@ -224,7 +224,7 @@ impl Worker {
         let answer = match self.try_ring(&op) {
             Some(outcome) => outcome?,
             None => {
-                let answer = self.or_cancel(client.call(op.clone())).await?;
+                let answer = self.or_cancel(client.call_in_full(op.clone())).await?;
                 OptionFuture::from(self.program.as_mut().map(|program| program.ask_for_lease(&op))).await;
                 answer
             }

@@ -250,6 +250,14 @@ impl Gate {
                 // The end may be as the save before the last left it, so this takes two.
                 self.save().await.map(|()| Control::MarkEnd)?
             }
+            Control::HostRoom => {
+                let medium = self.shared.medium.clone();
+                let room = self.shared.env.blocking(move || medium.host_room()).await;
+                return Ok(Answer {
+                    host_room: shoal_format::release::Since(room.unwrap_or_default()),
+                    ..self.answer(false)
+                });
+            }
             other => other,
         };
         let must_save = match &control {
@@ -268,7 +276,11 @@ impl Gate {
             let state = &mut inner.state;
             match control {
                 Control::Lead | Control::LeadAfter(..) => {}
-                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) | Control::MayBecomeCopy(_) => {
+                Control::Wrote(_)
+                | Control::Attend(_)
+                | Control::Claim(..)
+                | Control::MayBecomeCopy(_)
+                | Control::HostRoom => {
                     unreachable!("it was answered")
                 }
                 Control::HasReached(progress) => {

@@ -31,7 +31,7 @@ if how == "cut":
 for pid in {"kill": sys.argv[6:] + pids[::-1], "alone": pids[1:] + sys.argv[6:], "failover": sys.argv[6:]}.get(how, []):
     os.kill(int(pid), signal.SIGKILL)
 # To wait for the node is right too.
-(looking := threading.Thread(target=overwrite_and_look)).start(), looking.join(8)
+(looking := threading.Thread(target=overwrite_and_look)).start(), looking.join(int(os.environ.get("PATIENCE", 8)))
 [os.kill(pid, signal.SIGCONT) for pid in {"kill": [], "alone": pids[:1]}.get(how, pids)], looking.join()
 found = os.read(out, 3)
 print(f"after the write the mapping held {found}", flush=True), os._exit(found == b"old")

@@ -324,6 +324,10 @@ impl Disk for NbdDisk {
         self.ask(Control::Close).await.map(drop)
     }
 
+    async fn host_room(&self) -> Result<Option<u64>> {
+        Ok(if self.speaks(17) { self.ask(Control::HostRoom).await?.host_room.0 } else { None })
+    }
+
     fn outage_ended(&self) -> Option<shoal_env::Instant> {
         *self.store.clogs.outage_ended.lock()
     }

@@ -245,6 +245,10 @@ impl Disk for Handle {
         Ok(progress == Progress::default() || pass_on!(self.has_reached(progress)).unwrap_or(true))
     }
 
+    async fn host_room(&self) -> Result<Option<u64>> {
+        Ok(pass_on!(self.host_room()).unwrap_or_default())
+    }
+
     fn outage_ended(&self) -> Option<shoal_env::Instant> {
         self.disk()?.outage_ended()
     }

@@ -233,7 +233,8 @@ impl Filesystem for Requests {
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| {
             fs.check_setter(setter)?;
-            fs.link(asker, ino(file), dir, &name).await
+            let linked = fs.link(asker, ino(file), dir, &name).await?;
+            fs.node.searches_know(dir).await.map(|_| linked)
         }, |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 

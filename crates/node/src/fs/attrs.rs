@@ -315,7 +315,7 @@ impl Node {
             Usage {
                 total_bytes: state.news.total_bytes,
                 free_bytes,
-                available_bytes: free_bytes,
+                available_bytes: free_bytes.saturating_sub(state.news.unbacked_bytes.0),
                 free_inodes: None,
                 inodes: state
                     .news

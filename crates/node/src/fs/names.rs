@@ -239,9 +239,12 @@ impl Node {
     }
 
     pub async fn link(&self, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
-        self.link_as(Actor::ROOT, ino, dir, name).await
+        let linked = self.link_as(Actor::ROOT, ino, dir, name).await?;
+        self.core.env.witness(shoal_env::Milestone::TookEffect);
+        self.searches_know(dir).await.map(|_| linked)
     }
 
+    /// [`Node::searches_know`] must follow, for `dir`.
     pub async fn link_as(&self, actor: &Actor, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let linking = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
@@ -285,6 +288,7 @@ impl Node {
     /// Returns once other nodes' kernels have dropped the name.
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
         let removed = self.rmdir_as(Actor::ROOT, dir, name, &[]).await?;
+        self.core.env.witness(shoal_env::Milestone::TookEffect);
         self.owner_known(removed).await.map(drop)
     }
 

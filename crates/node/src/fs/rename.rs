@@ -38,7 +38,9 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        for moved in self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await? {
+        let dirs = self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await?;
+        self.core.env.witness(shoal_env::Milestone::TookEffect);
+        for moved in dirs {
             self.owner_known(moved).await?;
         }
         self.searches_know_of_rename(dir, new_dir).await

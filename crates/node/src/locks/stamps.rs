@@ -168,6 +168,11 @@ impl Core {
         outboxes.inspect(|outboxes| outboxes.write_here());
     }
 
+    async fn wait_to_ask_again(&self, time: Duration) {
+        self.with(|state| state.link.put_off = Some(self.env.now()));
+        self.env.sleep(time).await;
+    }
+
     async fn await_tally(&self, answer: Answer) -> Option<Reply> {
         self.with(|state| state.link.lock_servers.outboxes()).write_here();
         answer.await.ok()
@@ -182,7 +187,7 @@ impl Core {
             if let Some(Reply::Done) = self.await_tally(answer).await {
                 return;
             }
-            self.env.sleep(self.settings.heartbeat / 16).await;
+            self.wait_to_ask_again(self.settings.heartbeat / 16).await;
         }
     }
 }
@@ -208,7 +213,7 @@ impl Node {
                     None => continue,
                     // The locks have just moved, and `stat` would have every writer commit.
                     Some(Reply::Done) => {
-                        self.core.env.sleep(self.core.settings.heartbeat / 8).await;
+                        self.core.wait_to_ask_again(self.core.settings.heartbeat / 8).await;
                         continue;
                     }
                     // Otherwise they may be those of a later inode.

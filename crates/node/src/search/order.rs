@@ -4,7 +4,8 @@
 //! but not one node's change to a file and another's to a directory above it. Two rules do that:
 //!
 //! 1. Before a directory gets another place or [`Audience`], other nodes commit what they have changed beneath it.
-//! 2. Such a call returns only once it is committed. So does any other that may hide a file from somebody.
+//! 2. Such a call returns only once it is committed. So does any other that may hide a file from somebody, and
+//!    a link into another directory: if its node fell silent, rule 1 would find no changed name to give it away.
 //!
 //! Neither applies to what has never been committed, since no other node knows of it.
 
@@ -144,6 +145,12 @@ impl State {
             .collect()
     }
 
+    /// As far as the cache shows.
+    fn has_link_in(&self, file: Ino, dir: Ino) -> bool {
+        let links = Key::link(file, dir, b"")..Key::link(file, dir.next(), b"");
+        self.items.scan(&links, 1).is_ok_and(|found| !found.is_empty())
+    }
+
     fn compare<'a>(
         &self,
         bearing: &mut Bearing,
@@ -170,8 +177,11 @@ impl State {
             bearing.awaited.extend([ino, to]);
         } else if has_other_acl || has_other_audience && !after.surely_includes(&before) {
             bearing.awaited.push(ino);
-        } else if new.nlink == old.nlink && from != to && self.may_be_more_closed(to, from) {
-            bearing.awaited.push(to);
+        } else if from != to {
+            let is_link = new.nlink > old.nlink;
+            let is_awaited =
+                if is_link { !self.has_link_in(ino, to) } else { self.may_be_more_closed(to, from) };
+            bearing.awaited.extend(is_awaited.then_some(to));
         }
         Ok(())
     }

@@ -10,7 +10,8 @@
 //!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
 //! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
-//! so we don't dial a warden that has taken its leave.
+//! so we don't dial a warden that has taken its leave. A firewall may keep us from that port, so each warden also dials the standbys
+//! in advance, and the one that takes over has its connection already (`crate::standby`).
 //!
 //! One that is killed has dropped nothing. Its port stays open while its node lives, and then until the sentinel has done the work (`fuse/port.rs`).
 //! In case a firewall keeps us from there, such a node also lingers while its own connection is acknowledged, and for half a lease more.
@@ -26,7 +27,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Stream};
+use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Signal, Stream};
 use shoal_format::record::Record;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Purpose};
@@ -50,6 +51,9 @@ pub struct Wardens {
     running: Mutex<BTreeMap<Incarnation, Vec<Ino>>>,
     /// The nodes' own connections, for as long as those are open.
     nodes: Mutex<BTreeMap<Holder, Delivery>>,
+    /// The addresses of the other servers.
+    standbys: Mutex<Vec<String>>,
+    standbys_changed: Signal,
 }
 
 #[derive(Default)]
@@ -128,6 +132,15 @@ impl Members {
     pub fn note_connection(&self, holder: Holder, delivery: Delivery) -> Connected<'_> {
         self.wardens.nodes.lock().insert(holder, delivery);
         Connected(&self.wardens, holder)
+    }
+
+    pub fn note_standbys(&self, addresses: Vec<String>) {
+        *self.wardens.standbys.lock() = addresses;
+        self.wardens.standbys_changed.raise();
+    }
+
+    pub fn hears_warden_of(&self, who: Incarnation) -> bool {
+        self.wardens.is_connected(who)
     }
 
     /// Whether a file runs as a program on one of these `silent` nodes, or on one that is fenced and may come back.
@@ -245,6 +258,9 @@ impl Members {
         // A machine that has gone is known to be so before its node is missed.
         let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
         let (mut last_sent, mut asked, mut warned) = (env.now(), (0, env.now()), 0);
+        let mut standbys = Vec::new();
+        let is_untold =
+            |told: &Vec<String>| outbox.protocol() >= 17 && *told != *self.wardens.standbys.lock();
         while self.wardens.lines.lock().get(&who).is_some_and(|latest| Arc::ptr_eq(latest, line)) {
             let Some((heard, lease_ends, question)) = self.with_roster(|roster| {
                 let seat = roster.seats.get(&who)?;
@@ -260,7 +276,13 @@ impl Members {
             line.is_unreachable.store(!is_delivered && now - last_sent > patience / 2, Ordering::Relaxed);
             let silence = now - heard;
             if silence < patience / 4 {
-                env.sleep_until(heard + patience / 4).await;
+                if is_untold(&standbys) {
+                    standbys.clone_from(&self.wardens.standbys.lock());
+                    outbox.send(&ToWarden::Standbys(standbys.clone()));
+                    last_sent = if is_delivered { now } else { last_sent };
+                }
+                let changed = self.wardens.standbys_changed.when(|| is_untold(&standbys));
+                let _ = env.timeout(heard + patience / 4 - now, changed).await;
                 continue;
             }
             // Ever more seldom, or a stopped warden's socket would fill up, and acknowledge no more.

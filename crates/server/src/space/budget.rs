@@ -4,12 +4,13 @@
 //! they are compacted, and its run is in both copies of both checkpoints. That much of the free space is *owed*. Whatever
 //! nodes are given leaves what is owed, and their part of the reserve besides. So the leader can always finish its work.
 //!
-//! A budget follows from the durable state alone, so a new leader or an added disk changes nobody's share.
+//! A budget follows from the durable state and the [hosts](super::hosts) alone, so a new leader or an added disk changes nobody's share.
 
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::Room;
 
 use super::Need;
+use super::hosts::Host;
 use crate::journal::Sizes;
 use crate::journal::checkpoint::area_for;
 
@@ -29,6 +30,7 @@ pub struct Budget {
     pub is_stalled: bool,
     /// The part of the reserve that the pool keeps at hand: all, unless `pool_bytes` is small.
     pub reserve_at_hand: u64,
+    pub host: Option<Host>,
 }
 
 /// What is kept from files, so that deleting, merging and compacting work on a full volume.
@@ -94,7 +96,13 @@ impl Budget {
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
-        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
+        let spare = self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0);
+        let is_for_files = matches!(need, Need::Data | Need::Log | Need::Helping);
+        self.spare_on_hosts().filter(|_| is_for_files).map_or(spare, |on_hosts| on_hosts.min(spare))
+    }
+
+    fn spare_on_hosts(&self) -> Option<u64> {
+        self.host.map(|host| host.room.saturating_sub(self.owed() + host.reserve))
     }
 
     /// What files leave for a disk that is being emptied: what is still on it, and room to work in.
@@ -141,7 +149,7 @@ impl Budget {
 
     /// Whether files are about to be refused.
     pub fn is_short(&self) -> bool {
-        self.spare(Need::Data) < self.reserve() / 2
+        self.spare(Need::Data) < self.host.map_or(self.reserve(), |host| host.reserve) / 2
     }
 
     /// Whether it would not be short, once the runs are merged and the helping servers have given back what is `lent`.
@@ -163,8 +171,12 @@ impl Budget {
             _ => (spare / 2 / self.sizes.members.max(1)).max(LEAST_COMMIT) / weight * 1024,
         };
         // Data can take all that is spare, and the items that point to it must still get in.
+        let host = self.host.map(|mut host| {
+            host.room += host.reserve / 8;
+            host
+        });
         let adding =
-            Self { sizes: Sizes { free: self.sizes.free + self.reserve() / 8, ..self.sizes }, ..*self };
+            Self { sizes: Sizes { free: self.sizes.free + self.reserve() / 8, ..self.sizes }, host, ..*self };
         Room { adding: share(adding.spare(Need::Log)), deleting: share(self.spare(self.need_of_deleting())) }
     }
 }
@@ -179,8 +191,13 @@ mod tests {
             let has_it = |free, unmerged| {
                 let checkpoint_areas = [area_for(0); 2];
                 let sizes = Sizes { volume, free, unmerged, checkpoint_areas, ..Sizes::default() };
-                let budget =
-                    Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: MIN_RESERVE };
+                let budget = Budget {
+                    sizes,
+                    page_bytes: 16 << 10,
+                    is_stalled: false,
+                    reserve_at_hand: MIN_RESERVE,
+                    host: None,
+                };
                 assert_eq!(budget.has_reserve_and(0, 0), budget.spare(Need::Deleting) > 0);
                 budget.has_reserve_and(0, 0)
             };

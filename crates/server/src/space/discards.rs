@@ -27,9 +27,9 @@ pub struct Discards {
 }
 
 impl Discards {
-    /// Takes the long extents out of `rested`.
-    pub fn take_from(&mut self, rested: &mut ExtentSet) {
-        for extent in Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES)) {
+    /// Takes the long extents out of `rested`, or `all`.
+    pub fn take_from(&mut self, rested: &mut ExtentSet, all: bool) {
+        for extent in Vec::from_iter(rested.iter().filter(|extent| all || extent.len >= DISCARD_BYTES)) {
             rested.remove(extent);
             self.to_do.insert(extent);
         }

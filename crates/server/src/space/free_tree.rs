@@ -134,7 +134,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
         }
         let appetite = {
             let state = &mut *allocator.state.lock();
-            state.discards.take_from(&mut ripe);
+            state.discards.take_from(&mut ripe, state.hosts.are_tight() && !is_crowded);
             if is_short || state.pool.is_out_of_large {
                 // A disk that is nearly full will soon be written there again. If not, the pool is swept.
                 let lacking = allocator.target.saturating_sub(state.pool.large_bytes());

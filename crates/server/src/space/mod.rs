@@ -11,6 +11,7 @@ mod discards;
 mod fragments;
 mod free_tree;
 mod grants;
+mod hosts;
 mod keeper;
 mod leaks;
 mod leaving;
@@ -46,6 +47,7 @@ pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, most_at_once, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
+pub use self::hosts::{measure_hosts, watch_hosts};
 pub use self::keeper::keep_snapshots;
 pub use self::leaks::free_leaks;
 pub use self::pool::{Need, Pool, Resort};
@@ -84,6 +86,7 @@ struct State {
     pool: Pool,
     fragments: Fragments,
     discards: Discards,
+    hosts: hosts::Hosts,
     keeper: keeper::Inbox,
     /// Durably freed space that no snapshot uses, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
@@ -132,6 +135,7 @@ impl Allocator {
             pool: Pool::new(&accounts.pool, reserve),
             fragments: Fragments::new(&accounts.pool, now),
             discards: Discards::default(),
+            hosts: hosts::Hosts::default(),
             resting: VecDeque::new(),
             stranded: 0,
             starving: false,
@@ -174,7 +178,13 @@ impl Allocator {
             self.holds_back(Work::Compacting) || is_any_due && self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
         let is_stalled = !sizes.can_merge && !can_compact;
-        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand }
+        Budget {
+            sizes,
+            page_bytes: self.page_bytes,
+            is_stalled,
+            reserve_at_hand,
+            host: self.state.lock().hosts.tightest,
+        }
     }
 
     /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.
@@ -404,6 +414,7 @@ impl Loan {
         self.taken.lock().remove_all(used);
         env.marks().add(Mark::BytesReused, allocator.state.lock().pool.count_reuse(used));
         allocator.state.lock().fragments.forget(used);
+        allocator.state.lock().hosts.spend(used.bytes());
         Ok(ticket)
     }
 }

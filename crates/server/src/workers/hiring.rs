@@ -84,6 +84,7 @@ impl Drop for Employment<'_> {
         let Self(workers, helper, server) = self;
         helper.dismiss("its connection has ended");
         workers.helpers.lock().retain(|worker| worker.helper.as_ref().is_some_and(|it| it.who != helper.who));
+        workers.helpers_changed.raise();
         let why = helper.state.lock().dismissal.clone().unwrap_or_default();
         warn!(
             event = "helper_dismissed",
@@ -112,6 +113,7 @@ impl Hiring {
         let (who, (state, dismissed)) = (Incarnation(next.0 - 1), Default::default());
         let helper = Arc::new(Helper { env: env.clone(), who, outbox, state, dismissed });
         helpers.lock().push(Worker::new(&name, threads, Some(helper.clone())));
+        self.workers.helpers_changed.raise();
         let _employment = Employment(&self.workers, helper.clone(), &name);
 
         self.journal.durable(ticket).await;

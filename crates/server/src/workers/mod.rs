@@ -37,6 +37,7 @@ pub struct Workers {
     settings: Settings,
     leader: Arc<Worker>,
     helpers: Mutex<Vec<Arc<Worker>>>,
+    helpers_changed: shoal_env::Signal,
     /// The longest that jobs have taken, fading with each.
     longest: Mutex<Duration>,
     /// For each [`Role`], the addresses of the standbys that have it.
@@ -143,9 +144,18 @@ impl Worker {
 
 impl Workers {
     pub fn new(env: &Env, settings: &Settings, address: &str) -> Self {
-        let (leader, (helpers, longest, roles, assigning)) =
+        let (leader, (helpers, helpers_changed, longest, roles, assigning)) =
             (Worker::new(address, threads(settings), None), Default::default());
-        Self { env: env.clone(), settings: settings.clone(), leader, helpers, longest, roles, assigning }
+        Self {
+            env: env.clone(),
+            settings: settings.clone(),
+            leader,
+            helpers,
+            helpers_changed,
+            longest,
+            roles,
+            assigning,
+        }
     }
 
     pub fn assign(&self, role: Role, addresses: impl FnOnce() -> Vec<String>) {
@@ -185,6 +195,16 @@ impl Workers {
     }
 
     /// The leader, and the servers that are helping it.
+    /// Gives `tell` the helping servers' addresses, whenever those change.
+    pub async fn follow_helpers(&self, tell: impl Fn(Vec<String>)) -> std::convert::Infallible {
+        let addresses = || Vec::from_iter(self.helpers.lock().iter().map(|it| it.address.to_string()));
+        let mut told = Vec::new();
+        loop {
+            told = self.helpers_changed.until(|| Some(addresses()).filter(|all| *all != told)).await;
+            tell(told.clone());
+        }
+    }
+
     pub fn count(&self) -> usize {
         self.all().len()
     }

@@ -62,6 +62,8 @@ pub struct Model {
     calls: BTreeMap<Moment, Call>,
     snapshots: BTreeMap<String, snapshots::Snapshot>,
     now: Moment,
+    /// Set by [`Milestone::TookEffect`], for whoever is polling that call.
+    pub took_effect: bool,
 }
 
 struct Change {
@@ -190,6 +192,13 @@ impl Model {
         self.limbos.values_mut().for_each(|limbo| _ = limbo.calls.remove(&began));
     }
 
+    /// For a change that has taken effect before its call returns. Gives what that must answer.
+    pub fn end_early(&mut self, began: Moment) -> Result<Answer, String> {
+        let linked = if let Op::Link { ino, .. } = self.calls[&began].op { Some(ino) } else { None };
+        self.end(began, Ok(&Answer::Done))?;
+        Ok(linked.and_then(|ino| self.tree.facts(ino)).map_or(Answer::Done, Answer::Facts))
+    }
+
     pub fn end(&mut self, began: Moment, outcome: Result<&Answer, &Error>) -> Verdict {
         let Call { by, op, answers, errors, .. } = self.calls.remove(&began).expect("it has begun");
         if outcome.err().is_none_or(|error| errors.contains(error) || matches!(error, Error::Invalid(_))) {
@@ -282,6 +291,7 @@ impl Model {
             (_, Milestone::Forfeiting { who, counter }) if !self.closed.contains(&who) => {
                 self.begin_limbo(who, counter)?
             }
+            (_, Milestone::TookEffect) => self.took_effect = true,
             (_, Milestone::Restored(who)) => self.restore(who)?,
             _ => {}
         }

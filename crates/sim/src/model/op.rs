@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use shoal_format::Ino;
-use shoal_node::{
-    Actor, Aim, Attr, Existing, FileType, Listing, New, Node, Owner, Rename, Result, SetAttr, Whence,
-};
+use shoal_node::{Aim, Attr, Existing, FileType, Listing, New, Node, Owner, Rename, Result, SetAttr, Whence};
 
 use super::contents::{Blob, Contents};
 
@@ -219,13 +217,9 @@ impl Op {
             Op::CreateUnnamed { dir } => node.create_unnamed(*dir, New::file(0o644)).await.map(facts),
             Op::Link { ino, at } => node.link(*ino, at.0, at.1.as_bytes()).await.map(facts),
             Op::Unlink((dir, name)) => node.unlink(*dir, name.as_bytes()).await.map(done),
-            // Without the wait for other kernels, since to the model a change takes effect as its call returns.
-            Op::Rmdir((dir, name)) => {
-                node.rmdir_as(Actor::ROOT, *dir, name.as_bytes(), &[]).await.map(drop).map(done)
-            }
+            Op::Rmdir((dir, name)) => node.rmdir(*dir, name.as_bytes()).await.map(done),
             Op::Rename { from, to, how } => {
-                let (from, to) = ((from.0, from.1.as_bytes()), (to.0, to.1.as_bytes()));
-                node.rename_as([Actor::ROOT; 2], from, to, *how, &[]).await.map(drop).map(done)
+                node.rename(from.0, from.1.as_bytes(), to.0, to.1.as_bytes(), *how).await.map(done)
             }
             Op::Write { ino, offset: Some(offset), data } => {
                 node.write(*ino, *offset, &data.0).await.map(done)

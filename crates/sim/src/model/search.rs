@@ -60,7 +60,7 @@ impl Model {
 
     /// The rename or `chmod` that was called just after `began` has done all its waiting.
     pub fn binds_searches(&mut self, began: Moment) -> Verdict {
-        let Some(change) = self.history.iter().rposition(|it| it.began.0 == began.0 + 1) else {
+        let Some(change) = self.history.iter().rposition(|it| it.began == began) else {
             return Ok(());
         };
         let binds = |versions: &Vec<Version>| {

@@ -304,6 +304,16 @@ impl Medium for Files {
         })
     }
 
+    fn host_room(&self) -> io::Result<Option<u64>> {
+        let (host, mut holes) = (rustix::fs::fstatvfs(&self.dir)?, self.size);
+        for chunk in self.chunks.iter().filter_map(OnceLock::get) {
+            holes = holes.saturating_sub(chunk.file.metadata()?.blocks() * 512);
+        }
+        // A file system with no limit gives no size.
+        Ok(Some(host.f_bavail.saturating_mul(host.f_frsize))
+            .filter(|room| host.f_blocks > 0 && *room < holes))
+    }
+
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
         Ok(StateFile::read(&self.dir)?.map(|file| file.state))
     }

@@ -54,6 +54,10 @@ impl<M: Medium> Medium for Forgetful<M> {
         self.medium.size()
     }
 
+    fn host_room(&self) -> io::Result<Option<u64>> {
+        self.medium.host_room()
+    }
+
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let held = self.held.read();
         self.medium.read(offset, buffer).map(|()| held.overlay(offset, buffer))

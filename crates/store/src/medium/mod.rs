@@ -44,6 +44,11 @@ pub trait Medium: Send + Sync {
     /// they are data. Calling a hole data is allowed.
     fn stretch_at(&self, offset: u64) -> io::Result<(u64, bool)>;
 
+    /// What is free on the file system beneath a sparse medium, if that is too little to fill its holes.
+    fn host_room(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// What was last saved, if anything was.
     fn load_state(&self) -> io::Result<Option<Vec<u8>>>;
 

@@ -1,0 +1,81 @@
+//! Keeps a sparse disk from outgrowing the file system that holds it, its *host*. Its store would stop, and all would wait.
+//!
+//! Files get no more than the tightest host has free, less a reserve. That holds whichever disks share a host, and
+//! whichever the space is given out on. Deleting and merging aren't held back, since they give space back.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use shoal_disk::{Result, Volume};
+
+use super::Allocator;
+use super::budget::reserve_of;
+
+/// With this much to spare, or with no host to heed, the stores are asked only seldom.
+const PLENTY: u64 = 64 << 30;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Host {
+    /// What it will have free once all that has been given out is written.
+    pub room: u64,
+    pub reserve: u64,
+    /// About how much of the volume's free space it has no room for.
+    pub unbacked: u64,
+    /// What the volume holds.
+    used: u64,
+}
+
+#[derive(Default)]
+pub struct Hosts {
+    /// `None` if every host can hold its whole disk.
+    pub tightest: Option<Host>,
+    /// Given out since the stores were last asked.
+    spent: u64,
+}
+
+impl Hosts {
+    pub fn spend(&mut self, bytes: u64) {
+        self.spent += bytes;
+        self.tightest.iter_mut().for_each(|host| host.room = host.room.saturating_sub(bytes));
+    }
+
+    /// If so, even small pieces of freed space go back to their host, or deleting small files would make no room.
+    pub fn are_tight(&self) -> bool {
+        self.tightest.is_some_and(|host| host.room < host.used)
+    }
+}
+
+pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) -> Result<()> {
+    allocator.state.lock().hosts.spent = 0;
+    let (granted, _) = allocator.journal.ahead(|accounts| accounts.granted.bytes());
+    let rooms = try_join_all(Vec::from_iter(volume.disks().map(|disk| disk.host_room()))).await?;
+    let sizes = allocator.journal.sizes();
+    let (used, hosts) =
+        (sizes.volume.saturating_sub(sizes.free + granted), &mut allocator.state.lock().hosts);
+    let nominal = (sizes.free + granted).saturating_sub(reserve_of(sizes.volume));
+    let shown = hosts.tightest.map_or(0, |host| host.unbacked);
+    hosts.tightest = rooms.into_iter().flatten().min().map(|room| {
+        let reserve = reserve_of(used.saturating_add(room));
+        let unbacked = unbacked(nominal, room.saturating_sub(reserve), shown);
+        Host { room: room.saturating_sub(granted + hosts.spent), reserve, used, unbacked }
+    });
+    Ok(())
+}
+
+/// It moves in coarse steps, so that between those `df` shows just what files take and give back, whatever else a host does.
+fn unbacked(nominal: u64, backed: u64, shown: u64) -> u64 {
+    let (exact, step) = (nominal.saturating_sub(backed), (backed / 64).next_power_of_two());
+    if exact.abs_diff(shown) <= 2 * step { shown } else { exact.next_multiple_of(step) }
+}
+
+pub async fn watch_hosts(
+    allocator: Arc<Allocator>,
+    volume: Volume,
+    settings: shoal_format::Settings,
+) -> Result<()> {
+    loop {
+        let has_plenty = allocator.state.lock().hosts.tightest.is_none_or(|host| host.room > PLENTY);
+        allocator.env.sleep(if has_plenty { 16 * settings.heartbeat } else { settings.heartbeat }).await;
+        measure_hosts(&allocator, &volume).await?;
+    }
+}
