@@ -10,4 +10,4 @@
 
 **Test.** `run-gives-a-directory-unannounced`.
 
-**Left.** After a bare `execve`, a line can stay open (`run-raw-exec-beside-a-line`).
+**A second case.** After another thread's bare `execve`, the main thread's line stayed open, and the next program's `stat` was answered as if it wanted no times (`run-raw-exec-beside-a-line`). Only the hooks of `exec` ended lines. A line's slot is now a robust futex, which the kernel clears as its thread ends, and the hooks' flag has gone. That costs one system call for each line.

@@ -12,4 +12,4 @@
 
 **Cost.** `shoal backup` makes and deletes snapshots, so it needs a writable mount.
 
-**Left.** A read-only bind mount isn't refused while its caller also has a writable one of the same node.
+**A read-only bind mount** still passed while its caller also had a writable one (`read-only-bind-mount-deletes-a-snapshot`). FUSE doesn't say by which mount a request has come, so the client, which the commands and Python share, checks its own descriptor against the same declaration. A program that makes the `ioctl` itself gains nothing by leaving that out, since it could use its writable mount.

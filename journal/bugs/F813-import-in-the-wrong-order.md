@@ -4,8 +4,10 @@
 
 **Cause.** Rows were joined by their paths as written, and the check was `access`.
 
-**Fix.** Paths are spelled one way as they are read, for the command and for Python, and one that climbs out is refused. The check tries a real change of an attribute that is absent. Two rows that reach one file by different links still have no order.
+**Fix.** Paths are spelled one way as they are read, for the command and for Python, and one that climbs out is refused. The check tries a real change of an attribute that is absent.
 
-**Tests.** `import-lets-the-earlier-row-win`, `import-half-done-by-an-immutable-file`, `nodes-import-takes-a-path-from-outside`.
+That left two rows in no order if they reached one file by different links, or through `..`. So the node now says which inode each row has changed, and rows are joined by inode (`left_to_do`). Joining them by path first was wrong too: of three rows, it let the second win if that alone took another link. So each tag keeps its line.
 
-**Cost.** None.
+**Tests.** `import-lets-the-earlier-row-win`, `import-half-done-by-an-immutable-file`, `nodes-import-takes-a-path-from-outside`, `import-lets-an-earlier-link-win`, and every order of four kinds of path in `python/tests/test_import.py`.
+
+**Cost.** A file that rows reach by several paths is tagged by system calls, and not in bulk. So is every file on a mount of 0.2.0.

@@ -4,8 +4,8 @@
 
 **Cause.** `openat2` gives `EAGAIN` if any rename on the machine crosses a `..`. A detached mount has no canonical path.
 
-**Fix.** The call is made again, and that prefix is left out. **A `Node` still doesn't wait for a store that refuses its connection.**
+**Fix.** The call is made again, and that prefix is left out. A `Node` also failed at once if a store refused its connection. It now tries again until its `timeout`, and then raises that refusal.
 
-**Tests.** `import-fails-beside-any-rename`, `python-imports-after-lazy-umount`. `python-joins-while-a-store-restarts` is expected to fail.
+**Tests.** `import-fails-beside-any-rename`, `python-imports-after-lazy-umount`, `python-joins-while-a-store-restarts`.
 
-**Cost.** None.
+**Cost.** A wrong address is reported only after the `timeout`.

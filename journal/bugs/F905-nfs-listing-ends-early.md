@@ -10,4 +10,4 @@
 
 **Test.** `nfs-listing-ends-early`.
 
-**An independent test of the fix** found F912, which is open: about three listings in 100 fail beside a replaced symbolic link. The link probably goes between Ganesha's lookup and its read of the target.
+**An independent test of the fix** found [F912](F912-nfs-listing-beside-a-replaced-link.md).

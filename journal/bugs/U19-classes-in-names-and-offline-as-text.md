@@ -1,10 +1,15 @@
-# U19: a class of characters finds nothing, and `@offline` is text (open)
+# U19: a class of characters found nothing, and `@offline` was text
 
-A review saw the first two by hand. No fix was tried.
+**Found by** a review.
 
-- **`@name=x[[:digit:]]` doesn't find `x1`, and isn't refused** (`name-with-a-class-of-characters`). Patterns know ranges, but no named classes. They should match those, or refuse them.
-- **A Python table's `@offline` is the text `'false'`,** which Python takes for true (`table-has-offline-as-text`). The column should hold booleans.
-- `jq` rounds snapshots' inode numbers, as [snapshots.md](../../docs/snapshots.md) warns. That wasn't run.
-- That a busy directory's time shows a change which is then lost wasn't tried.
+**How it showed.** `@name=x[[:digit:]]` didn't find `x1`, and wasn't refused. A Python table's `@offline` was the text `'false'`, which Python takes for true.
 
-The two trials are expected to fail.
+**Cause.** The library for patterns has no named classes, and took this one for a set of letters. Tables passed every cell of text on as it was.
+
+**Fix.** Such a class is refused, with advice. Its meaning depends on the locale, so matching it would be a guess. The column holds booleans.
+
+**Tests.** `name-with-a-class-of-characters`, `table-has-offline-as-text`.
+
+**Cost.** A program that compares the column with `"true"` must change.
+
+**Not tried.** The review also suspected that a busy directory's time shows a change which is then lost. That `jq` rounds snapshots' inode numbers is in [snapshots.md](../../docs/snapshots.md).

@@ -9,10 +9,10 @@ A `Mount` needs nothing but a mounted volume. A `Node` has the same methods and 
 but needs the cluster's configuration file and keys.
 """
 
-from ._changes import Change, Changes
+from ._changes import Change
 from ._contents import Contents
 from ._mount import Backup, Mount
-from ._native import QueryError, Search, __version__
+from ._native import Changes, QueryError, Search, __version__
 from ._node import Node
 from ._table import Table
 from ._values import Tags, Value

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 
 _PREFIX = "user.tag."
 _ROOT_INODE = 1
+# In a snapshot, these bits of an inode's number are the file's own.
+_OWN_NUMBER = (1 << 46) - 1
 
 
 class _Closer:
@@ -161,8 +163,18 @@ class Mount(Volume[Path]):
         for top in root, *root.parents:
             status = top.stat()
             if (status.st_dev, status.st_ino) == (self._device, _ROOT_INODE):
-                return type(self)(top / ".snapshots" / name / root.relative_to(top))
+                return type(self)(self._place_in(top / ".snapshots" / name, root.relative_to(top)))
         raise OSError(errno.ENOENT, "the volume's root, which has `.snapshots`, isn't mounted above this directory", str(root))
+
+    def _place_in(self, snapshot: Path, present: Path) -> Path:
+        """Where our directory was then. Another may have had its `present` path."""
+        inode = self._hold().status.st_ino & _OWN_NUMBER | snapshot.stat().st_ino & ~_OWN_NUMBER
+        with suppress(OSError):
+            if (snapshot / present).stat().st_ino == inode:
+                return snapshot / present
+        for found in _native.Index(snapshot).paths(inode, None):
+            return snapshot / os.fsdecode(found)
+        raise FileNotFoundError(errno.ENOENT, f"the snapshot {snapshot.name} doesn't have this directory", str(self.root))
 
     def backup(self, dest: AnyPath, *, jobs: int | None = None, quick: bool = False, repair: bool = False) -> Backup:
         """Makes an ordinary directory equal to a fresh snapshot of this one, as `shoal backup` does. Only root may."""

@@ -1,16 +1,19 @@
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
+from pathlib import PurePath
 from types import GenericAlias
-from typing import Any, Generic, Literal, TypeVar, final
+from typing import Any, Generic, TypeVar, final
 
 from typing_extensions import Self
 
+from ._changes import Change
 from ._values import Tags
 from ._volume import AnyPath
 
 __all__ = ["Changes", "Conveyor", "Index", "Library", "LAST_SYNC", "PIECE", "QueryError", "Search", "__version__", "backup", "change_quota", "check", "create_snapshot", "delete_snapshot", "du", "import_tags", "move_data", "order", "quotas", "snapshots", "tag_name", "xattrs"]
 
 _P = TypeVar("_P", covariant=True)
+_Path = TypeVar("_Path", bound=PurePath)
 
 __version__: str
 LAST_SYNC: int
@@ -52,12 +55,25 @@ class Index:
     def tag_counts(self, key: str | None, timeout: float | None) -> dict[str, int]: ...
 
 @final
-class Changes:
+class Changes(Generic[_Path]):
+    """Changes as they come. After a TimeoutError or an interrupt it can go on."""
+
     def __new__(
-        cls, index: Index, span: tuple[str, str | None, bool], query: str | Tags | None, directory_times: bool, timeout: float | None
+        cls,
+        index: Index,
+        span: tuple[str, str | None, bool],
+        query: str | Tags | None,
+        directory_times: bool,
+        timeout: float | None,
+        as_change: Callable[..., Change[_Path]],
     ) -> Self: ...
-    def take(self) -> tuple[Literal["created", "modified", "moved", "deleted"], int, bytes, bytes | None, bool, bool | None, int] | None: ...
+    @classmethod
+    def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> Change[_Path]: ...
     def close(self) -> None: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
 
 @final
 class Conveyor:
@@ -87,7 +103,7 @@ def change_quota(index: Index, dir: int, user: int | None, limits: list[tuple[bo
 def check(index: Index, data: bool, rate: int | None) -> tuple[int, int, int, list[str], list[str]]: ...
 def create_snapshot(index: Index, name: str) -> None: ...
 def delete_snapshot(index: Index, name: str) -> None: ...
-def du(index: Index, dir: int) -> dict[int, tuple[int, int, int]]: ...
+def du(index: Index, dir: int) -> tuple[dict[int, tuple[int, int, int]], int]: ...
 def import_tags(volume: Library | AnyPath, manifest: AnyPath, decimal: str | None, verbatim: bool) -> int: ...
 def move_data(index: Index, inodes: Sequence[object], releases: bool) -> tuple[int, int, list[tuple[int, str]]]: ...
 def order(index: Index, command: str) -> None: ...

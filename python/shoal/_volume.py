@@ -3,18 +3,20 @@
 from __future__ import annotations
 
 import os
+import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from datetime import datetime
+from functools import partial
 from pathlib import PurePath
 from types import EllipsisType
 from typing import TYPE_CHECKING, Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 from . import _native
-from ._changes import Changes
+from ._changes import as_change
 from ._contents import Contents, load
-from ._native import Index, Search, tag_name, xattrs
+from ._native import Changes, Index, Search, tag_name, xattrs
 from ._table import Table, typed
 from ._values import Tags
 
@@ -126,7 +128,10 @@ class Volume(ABC, Generic[P]):
         A tag whose values are all numbers becomes a column of numbers, unless `numbers` is false.
         """
         found = zip(columns, self._index().table(query, columns, self._under(under), limit, timeout), strict=True)
-        return Table({name: typed(values) if is_tag and numbers else values for name, (values, is_tag) in found})
+        table = Table({name: typed(values) if is_tag and numbers else values for name, (values, is_tag) in found})
+        if "@offline" in table:
+            table["@offline"] = [text == "true" for text in table["@offline"]]
+        return table
 
     def paths(self, inode: int, *, timeout: float | None = None) -> list[P]:
         """Every path of the file with this inode number that you could find."""
@@ -199,7 +204,9 @@ class Volume(ABC, Generic[P]):
 
     def du_by_user(self, path: AnyPath = ".") -> dict[int, Usage]:
         """The same, by the owner's number."""
-        by_user = _native.du(*self._index_at(path))
+        by_user, shut = _native.du(*self._index_at(path))
+        if shut:
+            warnings.warn(f"{path}: the count leaves out what is in directories that you may not enter ({shut})", stacklevel=2)
         return {uid: Usage(*fields) for uid, fields in by_user.items()}
 
     def set_quota(
@@ -273,7 +280,7 @@ class Volume(ABC, Generic[P]):
 
         With `follow` it never ends. With `timeout`, it raises TimeoutError if the next change takes more seconds than that.
         """
-        return Changes(_native.Changes(self._index(), (since, until, follow), query, directory_times, timeout), self._paths())
+        return Changes(self._index(), (since, until, follow), query, directory_times, timeout, partial(as_change, self._paths()))
 
     @abstractmethod
     def open_snapshot(self, name: str) -> Self:

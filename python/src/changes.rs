@@ -20,8 +20,6 @@ use crate::search::{Index, Way, filter, path_to};
 const PATIENCE: Duration = Duration::from_millis(250);
 
 type Source = Box<dyn Iterator<Item = io::Result<Vec<Changed>>> + Send>;
-/// The fields of `shoal.Change`.
-type Fields = (&'static str, u64, Vec<u8>, Option<Vec<u8>>, bool, Option<bool>, u64);
 
 fn open(way: &Way, query: ChangeQuery) -> io::Result<Source> {
     Ok(match way.clone() {
@@ -36,10 +34,13 @@ fn open(way: &Way, query: ChangeQuery) -> io::Result<Source> {
     })
 }
 
-#[pyclass(module = "shoal._native")]
+/// Changes as they come. After a TimeoutError or an interrupt it can go on.
+#[pyclass(generic, module = "shoal")]
 pub struct Changes {
     batches: Batches<Changed>,
     ready: VecDeque<Changed>,
+    /// Makes a `shoal.Change` of its fields. `None` at the end, since it keeps a mount busy.
+    as_change: Option<Py<PyAny>>,
 }
 
 #[pymethods]
@@ -51,6 +52,7 @@ impl Changes {
         query: Option<&Bound<PyAny>>,
         directory_times: bool,
         timeout: Option<f64>,
+        as_change: Py<PyAny>,
     ) -> PyResult<Self> {
         let (since, until, follow) = span;
         until.iter().chain([&since]).try_for_each(|name| check_name(name)).map_err(value_error)?;
@@ -74,20 +76,41 @@ impl Changes {
                 batch => batch,
             })))
         })?;
-        Ok(Self { batches, ready: VecDeque::new() })
+        Ok(Self { batches, ready: VecDeque::new(), as_change: Some(as_change) })
     }
 
-    fn take(&mut self, py: Python) -> PyResult<Option<Fields>> {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    /// A signal's handler can raise in any line of Python, so a change stays here until the last such line has run.
+    fn __next__(&mut self, py: Python) -> PyResult<Option<Py<PyAny>>> {
         if self.ready.is_empty() {
             self.ready = self.batches.next(py)?.unwrap_or_default().into();
         }
-        let fields =
-            |it: Changed| (it.kind.into(), it.ino.0, it.path, it.old_path, it.contents, it.matches, it.round);
-        Ok(self.ready.pop_front().map(fields))
+        let (Some(it), Some(as_change)) = (self.ready.front(), &self.as_change) else {
+            self.as_change = None;
+            return Ok(None);
+        };
+        let kind: &str = it.kind.into();
+        let change = as_change
+            .call1(py, (kind, it.ino.0, &it.path, &it.old_path, it.contents, it.matches, it.round))?;
+        self.ready.pop_front();
+        Ok(Some(change))
     }
 
+    /// Ends the list early, as dropping it does.
     fn close(&mut self) {
-        self.ready.clear();
+        (self.ready, self.as_change) = Default::default();
         self.batches.end(Err(value_error("the list of changes is closed")));
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&mut self, _exception: &Bound<PyAny>) {
+        self.close();
     }
 }

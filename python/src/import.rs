@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_node::{Aim, Tagger};
-use shoal_tagging::{ABSENT_XATTR, Cells, Error, Import, Mount, PARTLY_DONE, Pass, Row};
+use shoal_tagging::{ABSENT_XATTR, Cells, Error, Import, Mount, Offered, PARTLY_DONE, Pass, Row, left_to_do};
 
 use crate::errors::{io_error, value_error};
 use crate::joined::{Joined, follow};
@@ -58,28 +58,33 @@ fn run(
     py: Python,
     mut import: Import<File>,
     prefixes: &[PathBuf],
-    apply: impl Fn(Vec<Row>) -> PyResult<Result<(), Error>>,
+    apply: impl Fn(Vec<Row>) -> PyResult<Result<usize, Error>>,
 ) -> PyResult<usize> {
     let mut tagged = 0;
     while let Some(batch) =
         py.detach(|| import.next_batch(prefixes)).map_err(|error| raise(error, Pass::Check))?
     {
         py.check_signals()?;
-        tagged += if batch.pass == Pass::Tag { batch.rows.len() } else { 0 };
-        apply(batch.rows)?.map_err(|error| raise(error, batch.pass))?;
+        let files = apply(batch.rows)?.map_err(|error| raise(error, batch.pass))?;
+        tagged += if batch.pass == Pass::Tag { files } else { 0 };
     }
     Ok(tagged)
 }
 
 /// What the node skips in bulk, such as a directory, is then tagged by itself.
-async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<(), Error> {
+async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<usize, Error> {
     let (retags, paths): (Vec<_>, Vec<_>) = rows.iter().map(|row| (&row.retag, &row.path[..])).unzip();
     let outcomes =
         joined.node.retag_each_path(Ino::ROOT, &paths, &retags, &Tagger::ROOT).await.unwrap_or_default();
-    let mut rest = Vec::from_iter((0..rows.len()).filter(|at| !matches!(outcomes.get(*at), Some(Ok(())))));
-    rest.sort_by_key(|at| rows[*at].number);
-    for at in rest {
-        let row = &rows[at];
+    let mut offered = Vec::new();
+    for (at, row) in rows.iter().enumerate() {
+        offered.push(match outcomes.get(at) {
+            Some(Ok(ino)) => Offered::Done(*ino),
+            _ => Offered::Skipped(joined.taggable(&row.path, Aim::Write).await.ok()),
+        });
+    }
+    let (files, rest) = left_to_do(&rows, &offered);
+    for row in rest {
         let xattrs = row.retag.set.iter().map(|tag| ([XATTR_PREFIX, tag.key()].concat(), Some(tag.value())));
         let xattrs =
             Vec::from_iter(xattrs.chain(row.retag.set.is_empty().then(|| (ABSENT_XATTR.into(), None))));
@@ -87,7 +92,7 @@ async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<(), Error> {
             follow(|| joined.taggable(&row.path, Aim::Write), |ino| joined.change(ino, &xattrs)).await;
         outcome.map_err(|error| row.failed(io_error(error)))?;
     }
-    Ok(())
+    Ok(files)
 }
 
 fn raise(error: Error, pass: Pass) -> PyErr {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::FutureExt;
 use futures::future::Shared;
-use pyo3::exceptions::PyRuntimeError;
+use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
@@ -26,6 +26,8 @@ use crate::wait::{Deadline, finish, in_background};
 
 /// The most that one transaction writes.
 pub const PIECE: usize = 1 << 20;
+/// Between attempts to reach a store.
+const RETRY_TIME: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[pyclass(frozen, module = "shoal._native")]
 pub struct Library {
@@ -119,13 +121,33 @@ impl Library {
         })?;
         // Not even its first poll may be ours: children of one parent would draw the same random numbers
         // on this thread, and so pass for one another at the stores.
-        let theirs = env.clone();
-        let state_dir = std::env::var_os("SHOAL_STATE_DIR").map(PathBuf::from);
-        let joining =
-            async move { state_dir::node::join(&theirs, &devices, &name, &config, state_dir).await };
+        let (theirs, refusal) = (env.clone(), Arc::new(Mutex::new(None)));
+        let (state_dir, last_refusal) =
+            (std::env::var_os("SHOAL_STATE_DIR").map(PathBuf::from), refusal.clone());
+        let joining = async move {
+            loop {
+                match state_dir::node::join(&theirs, &devices, &name, &config, state_dir.clone()).await {
+                    Err(error) if error.is_unreachable() => {
+                        *refusal.lock().unwrap() = Some((error, theirs.now()))
+                    }
+                    outcome => return outcome,
+                }
+                theirs.sleep(RETRY_TIME).await;
+            }
+        };
         let limit = (Deadline::after(timeout), "no leader answers; check that a `shoal server` is running");
-        let (node, noting) =
-            in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
+        let joined = in_background(py, &env, limit, joining).or_else(|ended| {
+            match last_refusal.lock().unwrap().take() {
+                // An attempt that has lasted longer has got past the stores.
+                Some((error, at))
+                    if ended.is_instance_of::<PyTimeoutError>(py) && env.now() - at < 20 * RETRY_TIME =>
+                {
+                    Ok(Err(error))
+                }
+                _ => Err(ended),
+            }
+        });
+        let (node, noting) = joined?.map_err(|error| os_error(error, None))?;
         let library =
             Self::of(Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 });
         last_sync::owe(library.joined()?);

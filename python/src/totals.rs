@@ -9,11 +9,15 @@ use shoal_node::{Caller, LimitChange, Limits, ListedQuota, Subject};
 use crate::search::Index;
 use crate::snapshots::ask;
 
-/// Each owner's files, directories and bytes. A mount's index is of the directory, and a node needs its number.
+/// Each owner's files, directories and bytes.
+type ByUser = BTreeMap<u32, (i64, i64, i128)>;
+
+/// With the number of directories that the caller may not enter. A mount's index is of the directory, and a node needs its number.
 #[pyfunction]
-pub fn du(index: &Bound<Index>, dir: u64) -> PyResult<BTreeMap<u32, (i64, i64, i128)>> {
-    let by_user = ask(index, shoal_fuse::du, async move |node| node.du(Ino(dir), Caller::ROOT).await)?;
-    Ok(by_user.into_iter().map(|(uid, it)| (uid, (it.files, it.directories, it.bytes))).collect())
+pub fn du(index: &Bound<Index>, dir: u64) -> PyResult<(ByUser, u64)> {
+    let (by_user, shut) =
+        ask(index, shoal_fuse::du, async move |node| node.du_and_shut(Ino(dir), Caller::ROOT).await)?;
+    Ok((by_user.into_iter().map(|(uid, it)| (uid, (it.files, it.directories, it.bytes))).collect(), shut))
 }
 
 /// A user's, or with none that of a directory, which is named as for [`du`]. Each limit comes with whether it changes.

@@ -240,7 +240,7 @@ def test_what_is_no_volume_is_refused(tmp_path):
     pytest.raises(FileNotFoundError, shoal.Mount, "absent")
     pytest.raises(OSError, shoal.Mount, tmp_path).match("not a Shoal mount")
     pytest.raises(FileNotFoundError, shoal.Node, "absent.toml").match("absent.toml")
-    pytest.raises(ConnectionError, shoal.Node, tmp_path / "far.toml").match("127.0.0.1:1")
+    pytest.raises(ConnectionError, shoal.Node, tmp_path / "far.toml", timeout=2).match("127.0.0.1:1")
     assert pickle.loads(pickle.dumps(shoal.Mount(OTHER))).root == OTHER.absolute()
 
 

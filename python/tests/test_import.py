@@ -1,5 +1,7 @@
+import itertools
+
 import pytest
-from conftest import found_elsewhere
+from conftest import OTHER, found_elsewhere
 
 
 def test_a_manifest_tags_files_and_directories(volume, own, tmp_path):
@@ -22,3 +24,18 @@ def test_a_missing_file_changes_nothing(volume, own, tmp_path):
     with pytest.raises(FileNotFoundError, match=f"row 3: {own}/b"):
         volume.import_tags(manifest)
     assert volume.tags(f"{own}/a") == {}
+
+
+def test_the_latest_row_wins_by_whatever_path_it_reaches_a_file(volume, own, tmp_path):
+    orders = list(itertools.product(["a", "hard", "soft", "sub/../a"], repeat=3))
+    for n in range(len(orders)):
+        (top := OTHER / own / str(n)).joinpath("sub").mkdir(parents=True)
+        (top / "a").touch()
+        (top / "hard").hardlink_to(top / "a")
+        (top / "soft").symlink_to("a")
+    cells = ["1,1,1", "2,2,", "3,,"]
+    rows = [f"{own}/{n}/{order[turn]},{cells[turn]}" for turn in range(3) for n, order in enumerate(orders)]
+    (manifest := tmp_path / "m.csv").write_text("\n".join(["path,x,y,z", *rows]))
+    files = volume.import_tags(manifest)
+    assert [order for n, order in enumerate(orders) if volume.tags(f"{own}/{n}/a") != {"x": "3", "y": "2", "z": "1"}] == []
+    assert files == len(orders)

@@ -62,7 +62,14 @@ pub fn size(bytes: i128) -> String {
 impl Du {
     pub fn run(self) -> Result<()> {
         let counted = Bar::during("Counting", || shoal_fuse::du(&self.dir));
-        let by_user = counted.map_err(|error| failure(&self.dir, &error))?;
+        let (by_user, shut) = counted.map_err(|error| failure(&self.dir, &error))?;
+        if shut > 0 {
+            let noun = if shut == 1 { "directory" } else { "directories" };
+            eprintln!(
+                "shoal: {}: this leaves out what is in {shut} {noun} that you may not enter",
+                self.dir.display()
+            );
+        }
         let mut rows = match self.by {
             None => vec![Row { owner: None, amount: by_user.into_values().sum() }],
             Some(By::User) => by_user

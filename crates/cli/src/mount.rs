@@ -132,6 +132,7 @@ impl Mount {
             only_fsync_saves,
             nfs: self.nfs,
             smb: self.smb,
+            timeline: 0,
             s3: config.s3.as_ref().map(std::path::absolute).transpose()?.unwrap_or_default(),
             volume: volume_name(&config.stores),
             access: config.access_text().unwrap_or_default(),
@@ -158,7 +159,13 @@ impl Mount {
             else {
                 return Ok(());
             };
-            let mount = match shoal_fuse::Mount::new(node.clone(), &self.at, options, warden) {
+            let timeline =
+                daemon.unless_stopped(node.timeline()).await.unwrap_or(Err(shoal_node::Error::Interrupted));
+            let options =
+                timeline.map(|timeline| Options { timeline, ..options }).map_err(std::io::Error::other);
+            let mount = match options
+                .and_then(|options| shoal_fuse::Mount::new(node.clone(), &self.at, options, warden))
+            {
                 Ok(mount) => mount,
                 Err(error) => {
                     daemon.unless_stopped(node.leave()).await;

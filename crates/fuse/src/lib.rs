@@ -26,6 +26,7 @@ mod flags;
 mod former_ends;
 mod fusermount;
 mod gates;
+mod generation;
 mod held;
 mod hurry;
 mod kept_modes;
@@ -150,7 +151,8 @@ pub struct Mount {
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
     /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
-    pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
+    pub fn new(node: Node, at: &Path, options: Options, mut program: Command) -> io::Result<Mount> {
+        generation::settle(options.timeline, &mut program);
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {
             warn!(

@@ -40,6 +40,8 @@ pub struct Options {
     pub nfs: bool,
     /// It is for Samba.
     pub smb: bool,
+    /// See [`shoal_node::Node::timeline`].
+    pub timeline: u64,
     /// How the volume was named, by which a later `mount` can tell that it has nothing to do.
     pub volume: String,
     /// How another process on this machine can reach the disks, if it may read the keys.

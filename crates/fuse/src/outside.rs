@@ -271,7 +271,8 @@ pub fn open_by_number(ino: Ino) -> Result<OwnedFd, Errno> {
 pub fn open_beside(other: BorrowedFd, ino: Ino, how: OFlags) -> Result<OwnedFd, Errno> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, then the number's halves and its generation.
-    let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
+    let handle =
+        [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, crate::generation::of(ino).0 as u32];
     // SAFETY: the handle is as long as it says, and a descriptor that comes back is ours alone.
     unsafe {
         let fd = libc::syscall(libc::SYS_open_by_handle_at, other.as_raw_fd(), handle.as_ptr(), how.bits());

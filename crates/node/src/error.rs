@@ -136,6 +136,11 @@ impl From<Malformed> for Error {
 }
 
 impl Error {
+    /// Whether a disk couldn't be reached.
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self, Self::Disk(shoal_disk::Error::Unreachable { .. }))
+    }
+
     pub(crate) fn unexpected() -> Self {
         Malformed("reply from the server").into()
     }

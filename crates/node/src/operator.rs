@@ -24,6 +24,12 @@ impl Node {
         self.core.call(Call::CompactIndex).await.map(drop)
     }
 
+    /// It changes with each claim, after which the numbers of inodes and snapshots may be given out a second time.
+    pub async fn timeline(&self) -> Result<u64> {
+        let first = self.core.volume.arbiter();
+        Ok(first.attend(None).await?.map_or_else(|| first.history(), |call| call.roster.timeline))
+    }
+
     /// For a node that has failed, perhaps before any leader could tell it why. It asks the disks, which a node that
     /// is fenced can still read.
     pub async fn was_evicted(&self) -> bool {

@@ -60,8 +60,10 @@ impl Home {
     pub fn make_directory(&'static self, place: &Place, mode: u16) -> Answer {
         let (shared, version) =
             (self.ring_to(place.device).filter(|_| are_within_limits())?, self.paths.version()?);
-        let (wish, held) =
-            self.with_link(place.device, |link| link.writer.wish_beneath(shared, place.dir))??;
+        let (wish, held) = self.with(|process| {
+            let link = process.check_umask().and(process.link_to(place.device))?;
+            process.link(link).writer.wish_beneath(shared, place.dir)
+        })?;
         let new = Permit { serial: wish.serial, makes_directories: true };
         shared.uses_paths.store(1, Relaxed);
         let (outcome, permit) = place.ask(shared, (held, new), |permit| Ask::Mkdir(permit, wish, mode))?;

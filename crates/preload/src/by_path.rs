@@ -108,6 +108,9 @@ fn making(place: &Place, make: impl Fn(&mut Process, usize, &Place) -> Answer) -
         }
         home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
+            if process.check_umask().is_none() {
+                return Some(Err(None));
+            }
             let answer = make(process, link, place).inspect(|_| process.note_made());
             let Link { writer, shared, .. } = process.link(link);
             Some(answer.ok_or_else(|| {

@@ -56,6 +56,7 @@ const CALLS: &[(c_long, &[c_int])] = &[
     (SYS_clock_gettime, &[CLOCK_BOOTTIME]),
     (SYS_getrandom, &[0, 0, GRND_NONBLOCK as c_int]),
     (SYS_umask, &[]),
+    (SYS_get_robust_list, &[]),
     (SYS_sched_yield, &[]),
     (SYS_getpid, &[]),
     (SYS_gettid, &[]),

@@ -106,11 +106,10 @@ hooks! {
     // What hands descriptors to another process or program.
     vfork __vfork clone __clone => |_| start_child();
     fork __fork _Fork daemon forkpty posix_spawn posix_spawnp system popen wordexp => |_| keep_nothing();
-    execve execveat fexecve execv execvp execvpe execl execle execlp => |_| replace_program();
+    execve execveat fexecve execv execvp execvpe execl execle execlp => |_| keep_nothing();
     sendmsg sendmmsg => |_| all_real();
 
     // What changes how the kernel would judge a call.
-    umask => |a| process::set_umask(a[0]);
     setrlimit setrlimit64 ulimit vlimit => |_| process::give_up_leases();
     prlimit prlimit64 => |a| if a[2] == 0 { None } else { process::give_up_leases() };
     setuid setgid seteuid setegid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups initgroups
@@ -150,11 +149,6 @@ fn start_child() -> Answer {
     keep_nothing()
 }
 
-fn replace_program() -> Answer {
-    process::end_lines();
-    keep_nothing()
-}
-
 fn keep_nothing() -> Answer {
     all_real().or_else(kept::close_all)
 }
@@ -172,7 +166,7 @@ fn raw_call(args: &Args) -> Answer {
         SYS_fcntl => fds::before_lease(args[1]),
         SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
         SYS_fork | SYS_close | SYS_close_range | SYS_dup2 | SYS_dup3 | SYS_umount2 => keep_nothing(),
-        SYS_execve | SYS_execveat => replace_program(),
+        SYS_execve | SYS_execveat => keep_nothing(),
         SYS_prctl => confine(args[1]),
         SYS_setuid
         | SYS_setgid
@@ -187,7 +181,6 @@ fn raw_call(args: &Args) -> Answer {
         | SYS_unshare
         | SYS_setns
         | SYS_chroot
-        | SYS_umask
         | SYS_setrlimit
         | SYS_prlimit64
         | SYS_seccomp
@@ -214,6 +207,7 @@ extern "C" fn start() {
     unsafe {
         let errno = *libc::__errno_location();
         ALL.iter().for_each(|hook| hook.prepare());
+        crate::umask::prepare();
         libc::pthread_atfork(Some(before_fork), None, None);
         *libc::__errno_location() = errno;
     }

@@ -31,4 +31,5 @@ mod process;
 mod reopen;
 mod stack;
 mod stdio;
+mod umask;
 mod writable;

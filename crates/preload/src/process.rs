@@ -64,6 +64,8 @@ pub struct Process {
     /// For each of those, the path from its anchor to its directory.
     pub ways: [Path; 2 * FILES],
     pub kept: Kept,
+    /// As last seen. Its leases and permits carry this.
+    pub umask: Mode,
 }
 
 /// `None` until the process has made files on a Shoal mount.
@@ -154,6 +156,7 @@ impl Home {
             (&raw mut (*process).home).write(self);
             (&raw mut (*process).descriptors).write([None; _]);
             (&raw mut (*process).kept).write(Kept::default());
+            (&raw mut (*process).umask).write(Mode::empty());
             (&raw mut (*process).ways).write_bytes(0, 1);
             (0..LINKS).for_each(|at| (&raw mut (*process).links[at]).write(None));
         }
@@ -162,7 +165,7 @@ impl Home {
 }
 
 impl Process {
-    fn forget_leases(&mut self) {
+    pub fn forget_leases(&mut self) {
         self.links.iter_mut().flatten().for_each(|link| link.writer.forget_leases());
     }
 }
@@ -190,12 +193,6 @@ pub fn turn_off() -> Answer {
     give_up_leases()
 }
 
-/// `exec` kills the other threads, which then never close their [lines](crate::line). A child of `vfork` has none of these.
-pub fn end_lines() {
-    let own = home().filter(|home| home.pid.load(SeqCst) == rustix::process::getpid().as_raw_nonzero().get());
-    own.into_iter().flat_map(Home::rings).for_each(|ring| ring.is_replaced.store(1, SeqCst));
-}
-
 /// The next file goes through the mount, so that the kernel judges the process anew.
 pub fn give_up_leases() -> Answer {
     home()?.with(|process| {
@@ -203,17 +200,5 @@ pub fn give_up_leases() -> Answer {
         process.close_kept();
         process.forget_leases();
         None
-    })
-}
-
-/// A lease carries the umask. It is set under the lock, so that no wish can come between.
-pub fn set_umask(mask: usize) -> Answer {
-    home()?.with(|process| {
-        let new = Mode::from_raw_mode(mask as u32 & 0o777);
-        let before = rustix::process::umask(new);
-        if before != new {
-            process.forget_leases();
-        }
-        Some(before.bits() as isize)
     })
 }

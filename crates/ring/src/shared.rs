@@ -82,8 +82,6 @@ pub struct Shared {
     pub words: [AtomicU64; RING_WORDS],
     /// The program's: the slots whose files it has open only for reading. Those may be run.
     pub read_only: AtomicU32,
-    /// The program's: it has called `exec`. The next program takes the main thread's number, which may be in a slot for asks.
-    pub is_replaced: AtomicU32,
     /// The last part of each of `costs`.
     growths: [AtomicU64; 2],
     /// For each slot, the last inode that has gone into a commit while it was leased.

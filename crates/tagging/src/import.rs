@@ -3,6 +3,7 @@
 //! The second reads the rows back from a temporary file. So memory stays fixed, the manifest may be a pipe, and what is
 //! set is what was checked, even if the manifest is saved again meanwhile.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -10,7 +11,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use shoal_format::codec;
+use shoal_format::{Ino, codec};
 use shoal_node::Retag;
 
 use crate::manifest::{Cells, Manifest};
@@ -20,12 +21,14 @@ use crate::{Error, Result};
 const BATCH_ROWS: usize = 1 << 15;
 const BATCH_BYTES: u64 = 8 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Row {
     /// The line of the manifest on which it begins.
     pub number: u64,
     pub path: Vec<u8>,
     pub retag: Retag,
+    /// The line that each of its tags comes from. They differ once rows are joined.
+    pub(crate) lines: Vec<u64>,
 }
 
 impl Row {
@@ -42,6 +45,17 @@ impl Row {
         self.path = PathBuf::from_iter(names).into_os_string().into_vec();
         self.path.extend(self.path.is_empty().then_some(b'.'));
         Ok(())
+    }
+
+    /// One row for these, which lead to one file and are in the manifest's order. The latest value for each key wins.
+    fn joined<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Row {
+        let mut all = Vec::from_iter(rows.clone().flat_map(|row| row.lines.iter().zip(&row.retag.set)));
+        all.sort_by_key(|(line, _)| **line);
+        let mut latest = BTreeMap::new();
+        latest.extend(all.into_iter().map(|(line, tag)| (tag.key(), (*line, tag))));
+        let (lines, set) = latest.into_values().map(|(line, tag)| (line, tag.clone())).unzip();
+        let Row { number, path, .. } = rows.into_iter().next().expect("there is one at least");
+        Row { number: *number, path: path.clone(), retag: Retag { set, remove: Vec::new() }, lines }
     }
 
     pub fn failed(&self, cause: io::Error) -> Error {
@@ -101,7 +115,6 @@ impl<R: Read> Import<R> {
     }
 }
 
-/// Rows with one path are joined, since a batch's rows are applied in no order. The later row's value for a key wins.
 fn read_batch(manifest: &mut Manifest<impl Read>, prefixes: &[PathBuf]) -> Result<Vec<Row>> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
     while rows.len() < BATCH_ROWS
@@ -109,17 +122,38 @@ fn read_batch(manifest: &mut Manifest<impl Read>, prefixes: &[PathBuf]) -> Resul
         && let Some(mut row) = manifest.next_row()?
     {
         row.respell(prefixes)?;
+        row.lines = vec![row.number; row.retag.set.len()];
         bytes += codec::size(&row);
         rows.push(row);
     }
     rows.sort_by(|a, b| a.path.cmp(&b.path));
-    rows.dedup_by(|later, earlier| {
-        let is_same = later.path == earlier.path;
-        if is_same {
-            earlier.retag.set.retain(|old| later.retag.set.iter().all(|new| new.key() != old.key()));
-            earlier.retag.set.append(&mut later.retag.set);
+    Ok(rows.chunk_by(|a, b| a.path == b.path).map(|same| Row::joined(same.iter())).collect())
+}
+
+/// What has become of a row that was offered in bulk.
+#[derive(Clone, Copy)]
+pub enum Offered {
+    Done(Ino),
+    /// With the file that its path leads to, if any.
+    Skipped(Option<Ino>),
+}
+
+/// Rows are applied in bulk in no order, and several paths can lead to one file. This gives the number of files, and one
+/// row for each that is left to do or had several, in the manifest's order.
+pub fn left_to_do(rows: &[Row], offered: &[Offered]) -> (usize, Vec<Row>) {
+    let file = |at: &usize| match offered[*at] {
+        Offered::Done(ino) => Some(ino),
+        Offered::Skipped(ino) => ino,
+    };
+    let mut order = Vec::from_iter(0..rows.len());
+    order.sort_by_key(|at| (file(at), rows[*at].number));
+    let (mut files, mut left) = (0, Vec::new());
+    for same in order.chunk_by(|a, b| file(a).is_some() && file(a) == file(b)) {
+        files += 1;
+        if same.len() > 1 || matches!(offered[same[0]], Offered::Skipped(_)) {
+            left.push(Row::joined(same.iter().map(|at| &rows[*at])));
         }
-        is_same
-    });
-    Ok(rows)
+    }
+    left.sort_by_key(|row| row.number);
+    (files, left)
 }

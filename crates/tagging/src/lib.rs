@@ -10,7 +10,7 @@ mod parts;
 
 use std::io;
 
-pub use self::import::{Batch, Import, Pass, Row};
+pub use self::import::{Batch, Import, Offered, Pass, Row, left_to_do};
 pub use self::manifest::Cells;
 pub use self::mount::Mount;
 pub use self::parts::{BULK_THREADS, CALL_THREADS, in_parts};

@@ -4,14 +4,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, XattrFlags};
+use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat, XattrFlags};
 use rustix::io::Errno;
+use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 
-use crate::{ABSENT_XATTR, BULK_THREADS, CALL_THREADS, Result, Row, in_parts};
+use crate::{ABSENT_XATTR, BULK_THREADS, CALL_THREADS, Offered, Result, Row, in_parts, left_to_do};
 
 pub struct Mount {
     /// Opened before the first change. If the mount dies and another takes its place, it is the dead one that is synced.
@@ -33,26 +34,30 @@ impl Mount {
         })
     }
 
-    /// Tries every row, and gives the failure that comes first in the manifest.
-    pub fn apply(&self, rows: &[Row]) -> Result<()> {
+    /// Tries every row, and gives the number of files, or the failure that comes first in the manifest.
+    pub fn apply(&self, rows: &[Row]) -> Result<usize> {
         let offer = |rows: &[Row]| {
             let (retags, paths): (Vec<_>, Vec<_>) =
                 rows.iter().map(|row| (&row.retag, &row.path[..])).unzip();
-            shoal_fuse::retag(&self.dir, &retags, &paths).unwrap_or_else(|_| vec![false; rows.len()])
+            shoal_fuse::retag(&self.dir, &retags, &paths).unwrap_or_else(|_| vec![None; rows.len()])
         };
-        let done = in_parts(rows, BULK_THREADS, &offer);
-        let rest = Vec::from_iter(rows.iter().zip(done).filter(|(_, done)| !done).map(|(row, _)| row));
-        let call = |rows: &[&Row]| rows.iter().map(|row| self.apply_by_calls(row).err()).collect();
-        let failures = rest.iter().zip(in_parts(&rest, CALL_THREADS, &call));
-        let first = failures.filter_map(|(row, error)| Some((row, error?))).min_by_key(|(row, _)| row.number);
-        first.map_or(Ok(()), |(row, error)| Err(row.failed(error)))
+        let done = Vec::from_iter(rows.iter().zip(in_parts(rows, BULK_THREADS, &offer)));
+        let identify = |&(row, done): &(&Row, Option<Ino>)| match done.filter(|ino| *ino != Ino::VOLUME) {
+            Some(ino) => Offered::Done(ino),
+            None => Offered::Skipped(self.find(row).ok().map(|(_, status)| Ino(status.st_ino))),
+        };
+        let (files, rest) =
+            left_to_do(rows, &in_parts(&done, CALL_THREADS, &|some| some.iter().map(identify).collect()));
+        let call = |row: &Row| self.apply_by_calls(row).map_err(|error| row.failed(error));
+        let outcomes = in_parts(&rest, CALL_THREADS, &|some| some.iter().map(call).collect());
+        outcomes.into_iter().collect::<Result<()>>().map(|()| files)
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.dir.sync_all()
     }
 
-    fn apply_by_calls(&self, row: &Row) -> io::Result<()> {
+    fn find(&self, row: &Row) -> io::Result<(OwnedFd, Stat)> {
         let (flags, within) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_XDEV);
         let file = loop {
             match rustix::fs::openat2(&self.dir, &row.path[..], flags, Mode::empty(), within) {
@@ -62,7 +67,12 @@ impl Mount {
                 opened => break opened?,
             }
         };
-        let file_type = FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode);
+        Ok(rustix::fs::fstat(&file).map(|status| (file, status))?)
+    }
+
+    fn apply_by_calls(&self, row: &Row) -> io::Result<()> {
+        let (file, status) = self.find(row)?;
+        let file_type = FileType::from_raw_mode(status.st_mode);
         if !matches!(file_type, FileType::RegularFile | FileType::Directory) {
             return Err(io::Error::other("only files and directories have tags"));
         }

@@ -87,18 +87,18 @@ fn work(Orders { filled, config, way, tag, inodes, nodes, seed, window }: &Order
                 let mut outcomes = block_on(node.retag(&files, &retag, &Tagger::ROOT))?;
                 // Some numbers are those of directories, or of nothing.
                 outcomes.retain(|outcome| !matches!(outcome, Err(Error::Stale | Error::Invalid(_))));
-                outcomes.into_iter().collect::<Result<Vec<()>, _>>()?.len()
+                outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len()
             }
             Way::Paths => {
                 let paths = paths_of(picked);
                 let paths = Vec::from_iter(paths.iter().map(Vec::as_slice));
                 let outcomes = block_on(node.retag_paths(top, &paths, &retag, &Tagger::ROOT))?;
-                outcomes.into_iter().collect::<Result<Vec<()>, _>>()?.len()
+                outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len()
             }
             Way::Singly => {
                 let replace =
                     |path: &Vec<u8>| client.replace_xattr(&top, path, c"user.tag.station", &tag.value());
-                paths_of(picked).iter().map(replace).collect::<Result<Vec<()>, _>>()?.len()
+                paths_of(picked).iter().map(replace).collect::<Result<Vec<_>, _>>()?.len()
             }
         })
     };

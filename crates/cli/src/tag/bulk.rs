@@ -40,8 +40,7 @@ impl<'a> Offer<'a> {
 
 /// Says of each path whether its file is done. To do one again does no harm.
 pub fn retag(dir: &File, retag: &Retag, paths: &[&[u8]]) -> Vec<bool> {
-    let offer = |paths: &[&[u8]]| {
-        shoal_fuse::retag(dir, &[retag], paths).unwrap_or_else(|_| vec![false; paths.len()])
-    };
-    in_parts(paths, BULK_THREADS, &offer)
+    let offer =
+        |paths: &[&[u8]]| shoal_fuse::retag(dir, &[retag], paths).unwrap_or_else(|_| vec![None; paths.len()]);
+    in_parts(paths, BULK_THREADS, &offer).iter().map(Option::is_some).collect()
 }

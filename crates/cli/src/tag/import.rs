@@ -65,8 +65,8 @@ impl Importing {
                 bar = Bar::of_files("Changing tags", Some(checked));
             }
             match pass {
-                Pass::Check => mount.apply(&batch.rows).map(|()| checked += batch.rows.len())?,
-                Pass::Tag => mount.apply(&batch.rows).context(shoal_tagging::PARTLY_DONE)?,
+                Pass::Check => mount.apply(&batch.rows).map(|_| checked += batch.rows.len())?,
+                Pass::Tag => _ = mount.apply(&batch.rows).context(shoal_tagging::PARTLY_DONE)?,
             }
             bar.advance(batch.rows.len());
         }

@@ -97,7 +97,7 @@ fn a_batch_of_retags_is_bounded_and_odd_paths_in_it_change_nothing() {
     let mut paths: Vec<&[u8]> = vec![b"a", &long, b"../outside", b"up/outside", b"/b", b"b/", b".", b"pipe"];
     paths.resize(40_000, b"");
     let done = shoal_fuse::retag(&dir, &[&retag], &paths).unwrap();
-    assert_eq!(Vec::from_iter((0..paths.len()).filter(|at| done[*at])), [0]);
+    assert_eq!(Vec::from_iter((0..paths.len()).filter(|at| done[*at].is_some())), [0]);
     assert_eq!(
         cluster.ok("touch D/mnt/1/d/zz D/mnt/0/d/zzz; sync D/mnt/[01]; shoal search D/mnt/1 k=v"),
         "d/a\n"

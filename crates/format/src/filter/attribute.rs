@@ -194,6 +194,8 @@ impl NamePattern {
             return Err("a name has no `/`; to look in one directory, use --under");
         } else if text.windows(2).any(|pair| pair == b"[^") {
             return Err("for any character but these, write `[!` in place of `[^`");
+        } else if has_named_class(&text) {
+            return Err("classes such as `[:digit:]` aren't known; give the characters, as in `[0-9]`");
         }
         // To the library, two stars stand for directories.
         text.dedup_by(|a, b| [*a, *b] == *b"**");
@@ -204,6 +206,22 @@ impl NamePattern {
     pub fn matches(&self, name: &[u8]) -> bool {
         self.0.matches(&as_text(name))
     }
+}
+
+/// Whether it has `[:name:]`, `[=a=]` or `[.a.]` within brackets, which the library would take for single characters.
+fn has_named_class(mut rest: &[u8]) -> bool {
+    while let Some(start) = rest.iter().position(|byte| *byte == b'[') {
+        rest = &rest[start + 1..];
+        rest = rest.strip_prefix(b"!").unwrap_or(rest);
+        // A `]` that comes first is itself.
+        let Some(end) = (1..rest.len()).find(|at| rest[*at] == b']') else { break };
+        let (within, sign) = (&rest[..end - 1], rest[end - 1]);
+        if b":=.".contains(&sign) && within.windows(2).any(|pair| pair == [b'[', sign]) {
+            return true;
+        }
+        rest = &rest[end..];
+    }
+    false
 }
 
 /// Each byte that isn't UTF-8 becomes a character of its own, from the last of Unicode's private ones.

@@ -225,14 +225,14 @@ fn which_attributes_each_condition_finds() {
         |@name=*.nc|@name=**|@name='*.nc'|@name=? (2)?.nc|@name="å ("[0-9]*|@name=*"\xff".[!a]c|not @name=*.NC"#;
     met.split('|').for_each(|query| assert!(holds(query.trim()), "{query}"));
     let unmet = r#"@size>1M|@size<1M|@size=1MB|@uid=0..999|@mtime>2019|@mtime>=2020-01|@mtime<1960|@type=l|@type=d and k=v
-        |@name=.nc|@name=*.n|@name=??" (2)"*|@name=*"\xfe"*|@name=[*].nc"#;
+        |@name=.nc|@name=*.n|@name=??" (2)"*|@name=*"\xfe"*|@name=[*].nc|@name=[[]:a:]|@name=[[.]nc"#;
     unmet.split('|').for_each(|query| assert!(!holds(query.trim()), "{query}"));
 }
 
 #[test]
 fn an_attribute_is_never_taken_for_a_tag_nor_a_tag_for_an_attribute() {
     let mistakes = "@size=big|@size=|@size=1*|@size=-1|@size=2M..1M|@size=..|@size==1|@mtime>5|@uid=ann|@type=x|@type>f\
-        |@name=|@name>a|@name=a/b|@name=[a|@name=[^a]|has @size";
+        |@name=|@name>a|@name=a/b|@name=[a|@name=[^a]|@name=x[[:digit:]]|@name=[a][!_[:alpha:]]|@name=[[=a=]]|has @size";
     for mistake in mistakes.split('|') {
         assert!(matches!(Filter::from_argument(mistake.as_bytes()), Err(BadArgument::Query(_))), "{mistake}");
     }

@@ -65,6 +65,7 @@ impl Client {
     }
 
     fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
+        ask.needs().check_own_mount(&dir)?;
         let mut client = Self { delay: Delay::default(), dir, unread: Bytes::new(), protocol: 0 };
         for protocol in PROTOCOLS.rev() {
             client.protocol = protocol;
@@ -219,10 +220,11 @@ pub fn changes(
     Ok(answers.map(|told| if let Told::Changes(changes) = told? { Ok(changes) } else { Ok(Vec::new()) }))
 }
 
-/// What the caller's `find` would count from `dir`.
-pub fn du(dir: &Path) -> io::Result<shoal_node::ByUser> {
+/// What the caller's `find` would count from `dir`, and how many directories it couldn't enter. A mount of protocol 16 says none.
+pub fn du(dir: &Path) -> io::Result<(shoal_node::ByUser, u64)> {
     match outcome(dir, &Ask::Du)? {
-        Some(Told::Amounts(by_user)) => Ok(by_user),
+        Some(Told::Amounts(by_user)) => Ok((by_user, 0)),
+        Some(Told::AmountsAndShut(by_user, shut)) => Ok((by_user, shut)),
         _ => Err(io::Error::other("the mount gave no totals")),
     }
 }
@@ -245,12 +247,13 @@ pub(super) fn outcome(dir: &Path, ask: &Ask) -> io::Result<Option<Told>> {
     Client::ask(dir, ask)?.into_answers().find(|told| !matches!(told, Ok(Told::Working))).transpose()
 }
 
-/// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.
+/// Changes the tags of the files at `paths`, from the directory `dir`, and gives the inode of each that it did. A mount of
+/// protocol 16 names none, which shows as [`Ino::VOLUME`].
 /// There is one of `retags` for all paths, or one for each.
 ///
 /// The mount does only what is plainly allowed, to regular files that plain names lead to. The rest is for `setxattr`,
 /// which will do it or say what is wrong. So is all of it after an error.
-pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<bool>> {
+pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<Option<Ino>>> {
     let (shared, own) = if retags.len() == 1 { (retags, &[][..]) } else { (&[][..], retags) };
     let mut done = Vec::new();
     while done.len() < paths.len() {
@@ -265,15 +268,19 @@ pub fn retag(dir: &File, retags: &[&Retag], paths: &[&[u8]]) -> io::Result<Vec<b
             }
             some.extend_from_slice(path);
             some.push(0);
-            done.push(true);
+            done.push(Some(Ino::VOLUME));
         }
         let retags = own.get(first..done.len()).unwrap_or(shared).iter().copied().cloned().collect();
         // A description of its own, since each has one conversation.
         let own = rustix::fs::openat(dir, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         let ask = Ask::Retag { retags, paths: some.into() };
         for told in Client::ask_at(own.into(), &ask)?.into_answers() {
-            if let Told::Skipped(places) = told? {
-                places.into_iter().for_each(|place| done[first + place] = false);
+            match told? {
+                Told::Skipped(places) => places.into_iter().for_each(|place| done[first + place] = None),
+                Told::Retagged(files) => {
+                    done[first..].iter_mut().zip(files).for_each(|(done, file)| *done = file)
+                }
+                _ => {}
             }
         }
     }

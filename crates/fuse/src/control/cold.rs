@@ -64,7 +64,9 @@ pub async fn answer_for_file(node: &Node, asker: Asker, (device, ino): (Device, 
 
 /// As [`stage`], for one file that the caller may read.
 pub fn stage_file(path: &Path) -> io::Result<Moved> {
-    let packet = ioctl(&File::open(path)?, STAGE_FILE, Vec::new()).map_err(explain_refusal)?;
+    let file = File::open(path)?;
+    Ask::Cold(Request::Stage(Vec::new())).needs().check_own_mount(&file)?;
+    let packet = ioctl(&file, STAGE_FILE, Vec::new()).map_err(explain_refusal)?;
     match codec::decode_front(&packet, "answer from the mount").map_err(io::Error::other)?.0 {
         Told::Moved(moved) => Ok(moved),
         Told::Failed { message, .. } => Err(io::Error::other(message)),

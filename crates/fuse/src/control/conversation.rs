@@ -115,13 +115,14 @@ async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<T
 /// a thread of its own, which ends with the conversation. It is started from that one, to inherit its ordinary priority.
 ///
 /// The thread notices that end only when it next waits. So it has a `seat` of its own, or a user could pile them up.
-async fn skipped(
+async fn retag(
     node: Node,
     seat: Seat,
     top: Ino,
     paths: Bytes,
     retags: Vec<Retag>,
     by: Tagger,
+    protocol: u32,
 ) -> Result<Told, Error> {
     let (work, outcomes) = FutureExt::remote_handle(async move {
         let _seat = seat;
@@ -133,6 +134,9 @@ async fn skipped(
     let thread = std::thread::Builder::new().name("retag".into());
     thread.spawn(move || futures::executor::block_on(work)).map_err(|_| Error::Retry)?;
     let outcomes = outcomes.await?;
+    if protocol >= 17 {
+        return Ok(Told::Retagged(outcomes.into_iter().map(Result::ok).collect()));
+    }
     Ok(Told::Skipped((0..outcomes.len()).filter(|at| outcomes[*at].is_err()).collect()))
 }
 
@@ -245,7 +249,15 @@ impl Conversation {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), seats.take(asker)?, split_top(top)?.1, paths, retags, by);
+                let work = retag(
+                    node.clone(),
+                    seats.take(asker)?,
+                    split_top(top)?.1,
+                    paths,
+                    retags,
+                    by,
+                    self.protocol,
+                );
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
             }
             Ask::Changes(query) => {
@@ -276,7 +288,15 @@ impl Conversation {
             }
             Ask::Du => {
                 let (own, top, caller) = (node.clone(), split_top(top)?.1, caller.await?);
-                let counting = async move { own.du(top, caller).await.map(Told::Amounts) };
+                let protocol = self.protocol;
+                let counting = async move {
+                    let (by_user, shut) = own.du_and_shut(top, caller).await?;
+                    Ok(if protocol >= 17 {
+                        Told::AmountsAndShut(by_user, shut)
+                    } else {
+                        Told::Amounts(by_user)
+                    })
+                };
                 self.slow = Some(Slow::start(
                     node,
                     Lane::Query { is_long: true },

@@ -111,6 +111,10 @@ enum Told {
     Pruned(shoal_node::Pruned),
     /// Nothing yet, and why. Since protocol 17.
     Waiting(String),
+    /// With the number of directories that the caller may not enter. Since protocol 17.
+    AmountsAndShut(shoal_node::ByUser, u64),
+    /// For each path, the file whose tags were changed, if any. Since protocol 17, in place of `Skipped`.
+    Retagged(Vec<Option<Ino>>),
 }
 
 impl Told {

@@ -1,5 +1,9 @@
 //! What a request needs before it is begun. The kernel checks nothing for an `ioctl`.
 
+use std::io;
+use std::os::fd::AsFd;
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use shoal_format::quota;
 use shoal_node::{Error, Node, Result};
 
@@ -35,6 +39,21 @@ impl Ask {
 }
 
 impl Needs {
+    /// For the client. The node can't tell by which mount a request has come, so it refuses only a caller that has no writable one.
+    pub fn check_own_mount(&self, file: impl AsFd) -> io::Result<()> {
+        // `fstatvfs` would have the node lock the directory, which a silent node may hold.
+        let is_read_only = || {
+            let id = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)
+                .ok()?
+                .stx_mnt_id;
+            Some(mount_table::read("self").ok()?.iter().any(|mount| mount.id == id && mount.is_read_only))
+        };
+        if self.writable_mount && is_read_only() == Some(true) {
+            return Err(io::Error::new(io::ErrorKind::ReadOnlyFilesystem, Error::ReadOnlyMount.to_string()));
+        }
+        Ok(())
+    }
+
     pub async fn check(self, node: &Node, asker: Asker, device: Device) -> Result<()> {
         if let Some(refusal) = self.root.filter(|_| !asker.administers()) {
             Err(refusal)

@@ -22,7 +22,7 @@ use shoal_format::Ino;
 use shoal_node::{Attr, FileType};
 
 use super::Mounted;
-use super::replies::{GENERATION, NO_TIME};
+use super::replies::NO_TIME;
 use crate::entrance::ONLY_PATH;
 use crate::reach::Target;
 use crate::{convert, outside};
@@ -106,7 +106,12 @@ impl Mounted {
         {
             self.known.found(dir, name, attr);
             self.kept_modes.offer(attr);
-            return reply.entry_with_ttls(NO_TIME, &time, &convert::attr(attr), GENERATION);
+            return reply.entry_with_ttls(
+                NO_TIME,
+                &time,
+                &convert::attr(attr),
+                crate::generation::of(attr.ino),
+            );
         }
         self.entry(reply, dir, name, attr);
     }

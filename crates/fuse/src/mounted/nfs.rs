@@ -5,6 +5,9 @@
 //! *ghost*: a file that can't be opened. Ganesha then lists the name without attributes. A listing may have or lack a
 //! name that goes while it is read.
 //!
+//! It looks a symbolic link up three times: for its size, its handle and its target. Any failure of the last ends the
+//! listing. So a link that goes or is replaced after the first leaves a ghost of its own, which has its target.
+//!
 //! The rest is elsewhere: each change is committed (`requests/terms.rs`), modes allow no more than ACLs
 //! ([`Node::fold_acls_into_modes`](shoal_node::Node::fold_acls_into_modes)), and any truncation clears set-ID bits.
 
@@ -16,23 +19,29 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
-use super::replies::{GENERATION, NO_TIME};
+use super::replies::NO_TIME;
 use crate::convert;
 
 /// An unlisted link to an empty file. The packaged configuration includes it, so Ganesha starts on no other mount.
 const MARKER_NAME: &[u8] = b".made-by-shoal-mount--nfs";
 /// Likewise for Samba, which looks for it at each connection. Any directory can be a share, so each has it.
 const SMB_MARKER_NAME: &[u8] = b".made-by-shoal-mount--smb";
-pub const MARKER_TARGET: &[u8] = b"/dev/null";
+const MARKER_TARGET: &[u8] = b"/dev/null";
 /// These numbers are among those of stand-ins (`rings/tickets.rs`), which the node takes for deleted files.
-pub const MARKER: Ino = Ino(0b1011 << 60);
+const MARKER: Ino = Ino(0b1011 << 60);
 const GHOST: Ino = Ino(MARKER.0 + 1);
 
+/// Each link has its own, since the kernel keeps targets.
+fn ghost_of(link: Ino) -> Ino {
+    Ino(GHOST.0 + link.0)
+}
+
 /// What has become of a listed name.
-#[derive(Clone, Copy, PartialEq)]
 enum Fate {
     Listed,
-    /// It has been found as a link or a special file, whose attributes Ganesha reads without opening it.
+    /// It has been found as this link, with this target.
+    Link(Ino, Vec<u8>),
+    /// It has been found as a special file, whose attributes Ganesha reads without opening it.
     Unopenable,
     /// It stays so if it is made again, or Ganesha would keep the new file under the ghost's type and number.
     Gone,
@@ -59,26 +68,58 @@ pub enum Substitute {
 impl Substitute {
     pub fn send(self, reply: ReplyEntry) {
         match self {
-            Self::File(ino) => reply.entry(NO_TIME, &attr(ino), GENERATION),
+            Self::File(ino) => reply.entry(NO_TIME, &attr(ino), crate::generation::of(ino)),
             Self::Later => reply.error(fuser::Errno::EBUSY),
         }
     }
 }
 
 pub fn is_substitute(ino: Ino) -> bool {
-    [MARKER, GHOST].contains(&ino)
+    ino.0 >> 60 == MARKER.0 >> 60
 }
 
 pub fn send_attr(reply: ReplyAttr, substitute: Ino) {
-    reply.attr(NO_TIME, &attr(substitute));
+    if substitute > GHOST { reply.error(fuser::Errno::EBUSY) } else { reply.attr(NO_TIME, &attr(substitute)) }
 }
 
 fn attr(ino: Ino) -> FileAttr {
-    let kind = if ino == MARKER { fuser::FileType::Symlink } else { fuser::FileType::RegularFile };
+    let kind = if ino == GHOST { fuser::FileType::RegularFile } else { fuser::FileType::Symlink };
     FileAttr { kind, ..convert::unknown_file(ino) }
 }
 
+impl Fate {
+    /// For a lookup by the thread that has listed the name. A link that is found first comes with its `target`, unless it has gone since.
+    fn meet(&mut self, found: Option<&Attr>, target: Option<Vec<u8>>) -> Option<Substitute> {
+        *self = match (&*self, found.map(|it| (it.ino, it.file_type)), target) {
+            (Self::Link(link, _), found, _) => {
+                return found
+                    .is_none_or(|(ino, _)| ino != *link)
+                    .then_some(Substitute::File(ghost_of(*link)));
+            }
+            (Self::Gone, ..) | (Self::Listed, None, _) => Self::Gone,
+            (_, Some((link, _)), Some(target)) => Self::Link(link, target),
+            (Self::Unopenable, None, _) | (Self::Listed, Some((_, FileType::Symlink)), _) => {
+                return Some(Substitute::Later);
+            }
+            (_, Some((_, FileType::Regular | FileType::Directory)), _) => return None,
+            _ => Self::Unopenable,
+        };
+        matches!(self, Self::Gone).then_some(Substitute::File(GHOST))
+    }
+}
+
 impl Listed {
+    fn with_fate<T>(
+        &self,
+        thread: u32,
+        (dir, name): (Ino, &[u8]),
+        work: impl FnOnce(&mut Fate) -> T,
+    ) -> Option<T> {
+        let mut batches = self.0.lock();
+        let mut own = batches.iter_mut().filter(|batch| (batch.dir, batch.thread) == (dir, thread));
+        own.find_map(|batch| batch.names.get_mut(name)).map(work)
+    }
+
     pub(super) fn forget(&self, handle: FileHandle) {
         self.0.lock().retain(|batch| batch.handle != handle);
     }
@@ -102,13 +143,13 @@ impl Mounted {
     /// Whether a name that `thread` has just listed leads to a ghost, whatever is there now.
     pub fn is_ghost(&self, thread: u32, (dir, name): (Ino, &[u8])) -> bool {
         let is_gone = |batch: &Batch| {
-            (batch.dir, batch.thread) == (dir, thread) && batch.names.get(name) == Some(&Fate::Gone)
+            (batch.dir, batch.thread) == (dir, thread) && matches!(batch.names.get(name), Some(Fate::Gone))
         };
         self.listed.0.lock().iter().any(is_gone)
     }
 
     /// What to send in place of what a lookup has `found`, if anything.
-    pub fn substitute(
+    pub async fn substitute(
         &self,
         thread: u32,
         (dir, name): (Ino, &[u8]),
@@ -122,23 +163,32 @@ impl Mounted {
         } else if is_missing && (dir, name) == (Ino::ROOT, MARKER_NAME) {
             return Some(Substitute::File(MARKER));
         }
-        let mut batches = self.listed.0.lock();
-        let mut own = batches.iter_mut().filter(|batch| (batch.dir, batch.thread) == (dir, thread));
-        let fate = own.find_map(|batch| batch.names.get_mut(name))?;
+        let is_first = self.listed.with_fate(thread, (dir, name), |fate| matches!(fate, Fate::Listed))?;
         // Threads that we can't see are all 0, so this one may be listing nothing.
-        if is_missing && (thread == 0 || *fate == Fate::Unopenable) {
-            return Some(Substitute::Later);
-        } else if is_missing {
-            *fate = Fate::Gone;
-        } else if *fate != Fate::Gone {
-            if found.as_ref().is_ok_and(|it| !matches!(it.file_type, FileType::Regular | FileType::Directory))
-            {
-                *fate = Fate::Unopenable;
-            }
-            return None;
+        if thread == 0 {
+            return is_missing.then_some(Substitute::Later);
         }
-        drop(batches);
+        let target = match found {
+            Ok(link) if is_first && link.file_type == FileType::Symlink => {
+                Box::pin(self.node.read_link(link.ino)).await.ok()
+            }
+            Err(_) if !is_missing => return None,
+            _ => None,
+        };
+        let substitute =
+            self.listed.with_fate(thread, (dir, name), |fate| fate.meet(found.as_ref().ok(), target))??;
         found.iter().for_each(|found| self.withhold(found.ino));
-        Some(Substitute::File(GHOST))
+        Some(substitute)
+    }
+
+    pub fn target_of_substitute(&self, ino: Ino) -> Option<Vec<u8>> {
+        if ino == MARKER {
+            return Some(MARKER_TARGET.into());
+        }
+        let batches = is_substitute(ino).then(|| self.listed.0.lock())?;
+        batches.iter().flat_map(|batch| batch.names.values()).find_map(|fate| match fate {
+            Fate::Link(link, target) if ghost_of(*link) == ino => Some(target.clone()),
+            _ => None,
+        })
     }
 }

@@ -9,21 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry,
-    ReplyOpen, ReplyStatfs, ReplyXattr,
+    Errno, FileAttr, FileHandle, FopenFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen,
+    ReplyStatfs, ReplyXattr,
 };
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_NAME, SECTOR};
 use shoal_node::{Attr, FileType, Usage};
 
 use super::Mounted;
-use crate::convert;
 use crate::owners::Asker;
+use crate::{convert, generation};
 
 /// For how long the kernel may go by a name or attributes without asking again.
 pub(super) const NO_TIME: &Duration = &Duration::ZERO;
-/// Inode numbers are never reused.
-pub(super) const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache, and come to us even if the file has a twin.
 const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.
@@ -55,7 +53,7 @@ impl Mounted {
     pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
         self.known.found(dir, name, attr);
         self.offer(attr);
-        reply.entry(NO_TIME, shown, GENERATION);
+        reply.entry(NO_TIME, shown, generation::of(attr.ino));
     }
 
     /// For a probe, which can't wait for the file's attributes (`former_ends`). The kernel is made to disregard these.
@@ -64,7 +62,7 @@ impl Mounted {
             return reply.error(Errno::ENOENT);
         }
         self.revoker.drop_attributes(ino);
-        reply.entry(NO_TIME, &convert::unknown_file(ino), GENERATION);
+        reply.entry(NO_TIME, &convert::unknown_file(ino), generation::of(ino));
     }
 
     /// No other node can change such a file yet.
@@ -97,11 +95,11 @@ impl Mounted {
         }
         self.offer(attr);
         let Some(backing) = backing else {
-            return reply.created(NO_TIME, shown, GENERATION, handle, UNCACHED);
+            return reply.created(NO_TIME, shown, generation::of(attr.ino), handle, UNCACHED);
         };
         // SAFETY: it is this connection's, and is never closed.
         let backing = unsafe { reply.wrap_backing(backing) };
-        reply.created_passthrough(NO_TIME, shown, GENERATION, handle, UNCACHED, &backing);
+        reply.created_passthrough(NO_TIME, shown, generation::of(attr.ino), handle, UNCACHED, &backing);
         backing.into_raw();
     }
 }

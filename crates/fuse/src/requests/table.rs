@@ -100,7 +100,7 @@ impl Filesystem for Requests {
             let _inside = fs.gates.begin_lookup(dir, &name);
             let finding = unless_killed(fs.node.env(), asker.thread, fs.lookup(asker, dir, &name));
             let found = unless_given_up(asker.thread, finding).await;
-            if let Some(substitute) = fs.substitute(asker.thread, (dir, &name), &found) {
+            if let Some(substitute) = fs.substitute(asker.thread, (dir, &name), &found).await {
                 substitute.send(reply);
                 return fs.after_lookup((asker.thread, since), (dir, &name), Err(Error::NotFound));
             }
@@ -174,8 +174,8 @@ impl Filesystem for Requests {
     }
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
-        if ino(file) == nfs::MARKER {
-            return reply.data(nfs::MARKER_TARGET);
+        if let Some(target) = self.mounted.target_of_substitute(ino(file)) {
+            return reply.data(&target);
         }
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| unless_killed(fs.node.env(), asker.thread, fs.node.read_link(ino(file))).await,

@@ -92,8 +92,7 @@ impl Program {
     /// The slot for asks that a request's thread holds, if it is one of its threads.
     pub fn line_of(&self, asker: Asker) -> Option<&AskSlot> {
         let mut held = self.shared().asks.iter().filter(|slot| slot.thread.load(SeqCst) != 0).peekable();
-        (held.peek().is_some() && self.shared().is_replaced.load(SeqCst) == 0 && self.is(asker))
-            .then_some(())?;
+        (held.peek().is_some() && self.is(asker)).then_some(())?;
         let number = if self.has_our_numbers { asker.thread } else { Thread(asker.thread).own_number()? };
         held.find(|slot| slot.thread.load(SeqCst) == number)
     }

@@ -25,19 +25,24 @@ enum Ask {
     List { after: SnapshotId },
 }
 
+impl Ask {
+    fn needs(&self) -> Needs {
+        match self {
+            Self::List { .. } => Needs { root: None, writable_mount: false },
+            Self::Create(_) | Self::Delete(_) => {
+                Needs { root: Some(Problem::NotRoot.into()), writable_mount: true }
+            }
+        }
+    }
+}
+
 /// An error is its number and its text.
 type Answer = Result<Vec<Summary>, (i32, String)>;
 
 pub async fn answer(node: &Node, asker: Asker, device: Option<(u32, u32)>, packet: &[u8]) -> Result<Vec<u8>> {
     let (ask, _) =
-        codec::decode_front(packet, "request").map_err(|_| Error::Invalid("a malformed request"))?;
-    let needs = match ask {
-        Ask::List { .. } => Needs { root: None, writable_mount: false },
-        Ask::Create(_) | Ask::Delete(_) => {
-            Needs { root: Some(Problem::NotRoot.into()), writable_mount: true }
-        }
-    };
-    if let Err(refusal) = needs.check(node, asker, device).await {
+        codec::decode_front::<Ask>(packet, "request").map_err(|_| Error::Invalid("a malformed request"))?;
+    if let Err(refusal) = ask.needs().check(node, asker, device).await {
         return Ok(codec::encode::<Answer>(&Err(failure(refusal))));
     }
     let outcome = match ask {
@@ -64,6 +69,7 @@ fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
         check_name(name).map_err(|problem| io_error(failure(problem.into())))?;
     }
     let dir = crate::chores::open_for_chore(mount)?;
+    ask.needs().check_own_mount(&dir)?;
     let mut packet = codec::encode(ask);
     packet.resize(PACKET, 0);
     // SAFETY: the command names an argument of `PACKET` bytes, and `packet` is that long.

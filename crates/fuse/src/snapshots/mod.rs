@@ -74,7 +74,7 @@ fn attr_of_directory() -> FileAttr {
 
 /// Answers a lookup of `.snapshots` that has found no file. None can be given that name.
 pub fn send_directory(reply: ReplyEntry) {
-    reply.entry_with_ttls(&Duration::ZERO, KEPT_FOR, &attr_of_directory(), Generation(0));
+    reply.entry_with_ttls(&Duration::ZERO, KEPT_FOR, &attr_of_directory(), crate::generation::of(DIRECTORY));
 }
 
 /// For a search from `top`: what its hits' numbers get, and that directory's own number.
@@ -142,13 +142,13 @@ impl Snapshots {
 
     async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {
         let (from, name) = match (dir, name) {
-            (DIRECTORY, b".") => return Ok((attr_of_directory(), Generation(0))),
+            (DIRECTORY, b".") => return Ok((attr_of_directory(), crate::generation::of(DIRECTORY))),
             (DIRECTORY, name) => (self.root_of(name).await?, &b"."[..]),
             _ => (self.locate(dir).await?, name),
         };
         let Located { id, ref view, ino } = from;
         let found = match name {
-            b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), Generation(0))),
+            b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), crate::generation::of(DIRECTORY))),
             b".." => view.find(view.parent(ino).await?).await?,
             b"." => view.find(ino).await?,
             _ => {
@@ -157,7 +157,7 @@ impl Snapshots {
             }
         };
         let shown = from.show(self.disarm(found))?;
-        self.in_use.count_lookup(id).map(|()| (shown, Generation(id.0)))
+        self.in_use.count_lookup(id).map(|()| (shown, crate::generation::in_snapshot(id)))
     }
 
     async fn attr(&self, ino: Ino) -> Result<FileAttr> {

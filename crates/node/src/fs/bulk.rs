@@ -143,9 +143,9 @@ fn distinct<T: Ord + Copy>(wanted: &[T], key: impl Fn(T) -> Key) -> (Vec<Key>, V
 }
 
 impl Node {
-    /// Changes the tags of regular files, all of a file's at one moment, and gives the outcome for each. Some thousands
+    /// Changes the tags of regular files, all of a file's at one moment, and gives each one's inode or error. Some thousands
     /// at a time is best. It fails as a whole only if a key is malformed or named twice, or there are over 32.
-    pub async fn retag(&self, files: &[Ino], retag: &Retag, by: &Tagger) -> Result<Vec<Result<()>>> {
+    pub async fn retag(&self, files: &[Ino], retag: &Retag, by: &Tagger) -> Result<Vec<Result<Ino>>> {
         self.retag_each(&Vec::from_iter(files.iter().copied().map(Ok)), &[retag], by).await
     }
 
@@ -156,7 +156,7 @@ impl Node {
         paths: &[&[u8]],
         retag: &Retag,
         by: &Tagger,
-    ) -> Result<Vec<Result<()>>> {
+    ) -> Result<Vec<Result<Ino>>> {
         self.retag_each_path(top, paths, &[retag], by).await
     }
 
@@ -167,7 +167,7 @@ impl Node {
         paths: &[&[u8]],
         retags: &[&Retag],
         by: &Tagger,
-    ) -> Result<Vec<Result<()>>> {
+    ) -> Result<Vec<Result<Ino>>> {
         self.retag_each(&self.follow_all(top, paths, by).await, retags, by).await
     }
 
@@ -176,7 +176,7 @@ impl Node {
         files: &[Result<Ino>],
         retags: &[&Retag],
         by: &Tagger,
-    ) -> Result<Vec<Result<()>>> {
+    ) -> Result<Vec<Result<Ino>>> {
         if ![1, files.len()].contains(&retags.len()) {
             return Err(Error::Invalid("give one change for all files, or one for each"));
         }
@@ -206,7 +206,7 @@ impl Node {
         let mut outcomes = places.into_iter().map(|place| outcomes[place].clone());
         Ok(files
             .iter()
-            .map(|file| file.clone().and_then(|_| outcomes.next().expect("each has one")))
+            .map(|file| file.clone().and_then(|ino| outcomes.next().expect("each has one").map(|()| ino)))
             .collect())
     }
 

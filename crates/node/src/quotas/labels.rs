@@ -4,30 +4,40 @@ use std::collections::BTreeSet;
 
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::quota::{Relabelling, Subject, trees_around};
+use shoal_format::quota::{Label, Relabelling, Subject, trees_around};
 use shoal_format::{Ino, Kind};
 
 use super::Liability;
+use super::relabel::Depth;
 use crate::Error;
 use crate::fs::File;
-use crate::state::State;
 use crate::txn::{Step, Txn};
 
-/// A file with more links is taken to straddle. Each one's directory must be locked.
+/// Each link's directory must be locked. So of a file with more, the rest are read only if its label may have lost its
+/// last name. Otherwise that label stands for them, and the file is taken to straddle.
 const LINKS_READ: usize = 32;
 
 impl File {
     /// Comes before it gets a name in `dir`, for which it may lose one in another.
     pub fn enter(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>) -> Step<()> {
-        let tree = dir.label.tree;
-        if self.is_wholly_in(tree) {
-            return Ok(());
-        } else if !self.is_dir() && self.nlink > u32::from(lost.is_some()) {
+        if self.is_wholly_in(dir.label.tree) {
+            Ok(())
+        } else {
+            self.follow(txn, dir, lost, Depth::InnerTrees)
+        }
+    }
+
+    pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>, depth: Depth) -> Step<()> {
+        if !self.is_dir() && self.nlink > u32::from(lost.is_some()) {
             return self.label_by_names(txn, Some(dir.ino), lost);
         }
-        match &mut self.label.top {
-            Some(top) => top.outer = tree,
-            None => self.put_in_tree(txn, tree),
+        if let Some(top) = &mut self.label.top {
+            top.outer = dir.label.tree;
+            if depth == Depth::InnerTrees {
+                self.put_in_tree(txn, self.ino, depth);
+            }
+        } else {
+            self.put_in_tree(txn, dir.label.tree, depth);
         }
         Ok(())
     }
@@ -42,35 +52,33 @@ impl File {
     }
 
     /// A directory's children follow later.
-    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino) {
+    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino, depth: Depth) {
         self.label.tree = tree;
         if self.is_dir() {
             let (by, serial) = (txn.state.life().who, txn.state.relabeller.next_serial());
-            self.label.relabelling = Some(Relabelling { by, serial });
-            txn.afterwards(State::relabel_soon, self.ino);
+            // A mark doesn't say how deep its pass was to go.
+            let overtakes = self.label.relabelling.replace(Relabelling { by, serial }).is_some();
+            if overtakes || depth == Depth::InnerTrees {
+                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::InnerTrees), self.ino);
+            } else {
+                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::OwnTree), self.ino);
+            }
         }
     }
 
     /// It goes into the innermost of its names' trees, and so counts towards them all. Of trees that lie side by side it
     /// can count only towards the tightest, so no program may give it a name in a second.
     fn label_by_names(&mut self, txn: &mut Txn, gained: Option<Ino>, lost: Option<Ino>) -> Step<()> {
-        let mut dirs = vec![self.parent];
-        for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), LINKS_READ)? {
-            dirs.push(link.as_link()?.0);
-        }
-        let has_more = dirs.len() < self.nlink as usize;
-        let mut tree_of = |dir: Ino| Ok(File::load_dir(txn, dir, Intent::Pass)?.label.tree);
-        let mut trees = dirs.iter().copied().map(&mut tree_of).collect::<Step<Vec<_>>>()?;
-        let gained = gained.map(tree_of).transpose()?;
-        let new = gained.filter(|tree| !trees.contains(tree));
-        if let Some(place) = dirs.iter().position(|dir| Some(*dir) == lost) {
-            trees.remove(place);
-        }
+        let gained = gained.map(|dir| label_of(txn, dir).map(|it| it.tree)).transpose()?;
+        let left = lost.map(|dir| label_of(txn, dir)).transpose()?;
+        let keeps_label = left.is_none_or(|it| it.tree != self.label.tree && it.relabelling.is_none());
+        let (mut trees, has_more) = self.trees_of_names(txn, lost, keeps_label)?;
+        let new = gained.filter(|tree| !trees.contains(tree) && left.is_none_or(|it| it.tree != *tree));
         trees.extend(gained);
 
         let table = &txn.state.quotas.table;
         let quota = |tree: Ino| table.all.get(&Subject::Tree(tree));
-        let mut innermost = BTreeSet::from_iter(trees.iter().copied());
+        let mut innermost = trees.clone();
         for tree in &trees {
             let around = trees_around(*tree, |tree| Some(quota(tree)?.outer));
             // Of two that seem to be around each other, one must stay.
@@ -89,7 +97,37 @@ impl File {
         };
         self.label.tree =
             innermost.into_iter().min_by_key(|tree| limits(*tree)).expect("it is left with a name");
-        self.label.straddles = has_more || trees.iter().any(|tree| *tree != trees[0]);
+        self.label.straddles = has_more || trees.len() > 1;
         Ok(())
     }
+
+    /// But for one name in the directory `lost`. Also says whether any were left unread.
+    fn trees_of_names(
+        &self,
+        txn: &mut Txn,
+        mut lost: Option<Ino>,
+        keeps_label: bool,
+    ) -> Step<(BTreeSet<Ino>, bool)> {
+        let (mut trees, mut dirs) = (BTreeSet::new(), vec![self.parent]);
+        let mut unread = range::kind(self.ino, Kind::Link);
+        loop {
+            let links = txn.scan(&unread, LINKS_READ + 1)?;
+            for (link, _) in &links {
+                dirs.push(link.as_link()?.0);
+            }
+            for dir in dirs.drain(..).filter(|dir| lost.take_if(|lost| lost == dir).is_none()) {
+                trees.insert(label_of(txn, dir)?.tree);
+            }
+            let Some((last, _)) = links.get(LINKS_READ) else { return Ok((trees, false)) };
+            trees.extend(keeps_label.then_some(self.label.tree));
+            if trees.contains(&self.label.tree) {
+                return Ok((trees, true));
+            }
+            unread.start = last.next();
+        }
+    }
+}
+
+fn label_of(txn: &mut Txn, dir: Ino) -> Step<Label> {
+    Ok(File::load_dir(txn, dir, Intent::Pass)?.label)
 }

@@ -9,6 +9,7 @@ use shoal_format::release::Since;
 use shoal_format::totals::{Amount, Request};
 
 use super::Liability;
+use super::relabel::Depth;
 use crate::fs::{ACCESS_ACL, File};
 use crate::state::Core;
 use crate::txn::Effect;
@@ -77,7 +78,7 @@ impl Node {
             dir.label.top = limits.map(|limits| Top { outer, limits });
             let tree = if limits.is_some() { ino } else { outer };
             if tree != dir.label.tree {
-                dir.put_in_tree(txn, tree);
+                dir.put_in_tree(txn, tree, Depth::OwnTree);
             }
             txn.liability = Liability::None;
             dir.store(txn)

@@ -8,6 +8,7 @@
 
 mod labels;
 mod manage;
+mod overwrites;
 mod relabel;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -48,6 +49,7 @@ pub struct Quotas {
     in_doubt: Vec<Subject>,
     /// Until then we go by the news all the same, since all nodes have just committed.
     trusted_until: BTreeMap<Subject, Instant>,
+    pub overwrites: overwrites::Overwrites,
 }
 
 /// Which quotas can refuse a transaction.
@@ -169,7 +171,14 @@ impl Txn<'_> {
         }
         let (mut growth, mut uses_one_up) = (SmallVec::<[(Subject, Amount); 4]>::new(), false);
         for (line, amount) in &self.sums {
-            for subject in quotas.table.subjects_of(*line) {
+            let subjects = match line {
+                // A tree that moves arrives as any other directory does.
+                Line::Top { top, .. } => {
+                    quotas.table.over(top.outer, None).map(|(subject, _)| subject).collect()
+                }
+                line => quotas.table.subjects_of(*line),
+            };
+            for subject in subjects {
                 match growth.iter_mut().find(|(other, _)| *other == subject) {
                     Some((_, sum)) => *sum += *amount,
                     None => growth.push((subject, *amount)),
@@ -190,7 +199,14 @@ impl Txn<'_> {
         }
         for (subject, more) in growth {
             let quota = quotas.with_own(subject, &quotas.table.all[&subject]);
-            if !refuses(&quota, more) || quota.is_filling && self.liability == Liability::Settled {
+            let overwrites = self.resized.is_some_and(|(ino, from, to)| {
+                self.state.opens.contains_key(&ino)
+                    && quotas.overwrites.allows((subject, &quota), ino, from, to)
+            });
+            if overwrites
+                || !refuses(&quota, more)
+                || quota.is_filling && self.liability == Liability::Settled
+            {
                 let is_used_up = |used| refuses(&Quota { used, ..quota }, Amount::DIRECTORY);
                 uses_one_up |= is_used_up(quota.used + more) && !is_used_up(quota.used);
                 continue;

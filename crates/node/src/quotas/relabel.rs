@@ -38,8 +38,16 @@ pub struct Relabeller {
     pub(super) failure: Option<Error>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Depth {
+    OwnTree,
+    /// A move changes which trees nest, and so which one a file with several names counts towards.
+    InnerTrees,
+}
+
 #[derive(Clone)]
 struct Pass {
+    depth: Depth,
     /// The next name.
     from: Key,
     /// The directory's, once the pass has begun.
@@ -49,8 +57,8 @@ struct Pass {
 }
 
 impl Pass {
-    fn through(dir: Ino) -> Self {
-        Self { from: Key::first(dir, Kind::Entry), mark: None, is_spoilt: false }
+    fn through(dir: Ino, depth: Depth) -> Self {
+        Self { depth, from: Key::first(dir, Kind::Entry), mark: None, is_spoilt: false }
     }
 
     /// Unless it has gone, or has been marked anew.
@@ -64,7 +72,10 @@ impl Pass {
     fn relabel(&self, txn: &mut Txn, child: Ino) -> Step<()> {
         let Some(dir) = self.directory(txn, Intent::Pass)? else { return Ok(()) };
         let file = File::find(txn, child, Intent::Write)?;
-        let Some(mut file) = file.filter(|file| file.nlink > 0 && !file.is_wholly_in(dir.label.tree)) else {
+        let is_due = |file: &File| {
+            !file.is_wholly_in(dir.label.tree) || file.is_dir() && self.depth == Depth::InnerTrees
+        };
+        let Some(mut file) = file.filter(|file| file.nlink > 0 && is_due(file)) else {
             return Ok(());
         };
         let links = Key::link(child, dir.ino, b"")..Key::link(child, dir.ino.next(), b"");
@@ -72,7 +83,7 @@ impl Pass {
             return Ok(());
         }
         txn.liability = Liability::None;
-        file.enter(txn, &dir, Some(dir.ino))?;
+        file.follow(txn, &dir, Some(dir.ino), self.depth)?;
         file.check_growth(txn)?;
         file.store(txn)?;
         txn.afterwards(State::expect_scattered, child);
@@ -88,8 +99,8 @@ impl Relabeller {
 }
 
 impl State {
-    pub(super) fn relabel_soon(&mut self, dir: Ino) {
-        self.add_pass(Pass::through(dir));
+    pub(super) fn relabel_soon(&mut self, dir: Ino, depth: Depth) {
+        self.add_pass(Pass::through(dir, depth));
     }
 
     fn add_pass(&mut self, pass: Pass) {
@@ -126,7 +137,7 @@ impl Core {
                     return Ok(());
                 };
                 txn.state.env.mark(Mark::RelabellingAdopted);
-                dir.put_in_tree(txn, dir.label.tree);
+                dir.put_in_tree(txn, dir.label.tree, Depth::InnerTrees);
                 dir.store(txn)
             });
             // The leader will offer it again.
@@ -174,10 +185,16 @@ impl Core {
         let listing = self.transact_as(Urgency::Chore, Effect::Reads, |txn| {
             let Some(dir) = pass.directory(txn, Intent::Pass)? else { return Ok(None) };
             txn.lock(names.clone(), Intent::Read)?;
-            Ok(Some((dir.label.relabelling, txn.scan(&names, NAMES_AT_ONCE)?)))
+            Ok(Some((dir.label, txn.scan(&names, NAMES_AT_ONCE)?)))
         });
-        let Some((mark, entries)) = listing.await? else { return Ok(false) };
-        pass.mark = mark;
+        let Some((label, entries)) = listing.await? else { return Ok(false) };
+        if pass.mark.is_none() && pass.depth == Depth::InnerTrees && label.top.is_some() {
+            // Labels are chosen by the news, which must first have this tree's new place.
+            self.sync().await?;
+            self.ask_about_totals(Request::Publish).await?;
+            self.refresh().await?;
+        }
+        pass.mark = label.relabelling;
 
         let children = entries.iter().map(|(_, entry)| Ok(Key::inode(Entry::decode(entry)?.ino)));
         let mut children = children.collect::<Result<Vec<_>>>()?;
@@ -197,7 +214,7 @@ impl Core {
             pass.from = last.next();
             return Ok(true);
         } else if pass.is_spoilt {
-            *pass = Pass::through(pass.from.ino);
+            *pass = Pass::through(pass.from.ino, pass.depth);
             return Err(shoal_disk::Error::Lost.into());
         }
         let unmarking = self.transact_as(Urgency::Chore, Effect::Tidies, |txn| {

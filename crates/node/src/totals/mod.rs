@@ -44,12 +44,17 @@ impl Node {
     /// What the caller's `find` would count from `top`, each inode once, by owner. All that any node had done before the call
     /// is in it, synced or not.
     pub async fn du(&self, top: Ino, caller: Caller) -> Result<ByUser> {
+        Ok(self.du_and_shut(top, caller).await?.0)
+    }
+
+    /// The same, with the number of directories whose contents are left out, since the caller may not enter them.
+    pub async fn du_and_shut(&self, top: Ino, caller: Caller) -> Result<(ByUser, u64)> {
         if self.core.image.is_none()
             && let Answer::Beneath(Some(totals)) = self.core.ask_about_totals(Request::Beneath(top)).await?
             && caller.reads_everything
             && caller.covered.is_empty()
         {
-            return Ok(totals);
+            return Ok((totals, 0));
         }
         if caller.covered.is_empty() {
             walk::count(&self.core, top, &caller).await
@@ -59,12 +64,20 @@ impl Node {
     }
 
     /// It is slower than a walk, but knows what other mounts cover.
-    async fn count_by_search(&self, top: Ino, caller: Caller) -> Result<ByUser> {
+    async fn count_by_search(&self, top: Ino, caller: Caller) -> Result<(ByUser, u64)> {
         let everything = Filter::parse("@size>=0").expect("it is a query");
         let columns = [Attribute::Uid, Attribute::Size, Attribute::Type].map(Column::Attribute).into();
-        let mut search = self.search(Query { top, caller, columns, paths: false, ..Query::new(everything) });
+        let mut search = self.search(Query {
+            top,
+            caller: caller.clone(),
+            columns,
+            paths: false,
+            ..Query::new(everything)
+        });
         let mut found = ByUser::from([(self.glance(top).await?.uid, Amount::DIRECTORY)]);
+        let mut shut = walk::count_shut(&self.core, vec![top], &caller).await?;
         while let Some(hits) = search.next().await? {
+            let mut dirs = Vec::new();
             for hit in hits.iter().filter(|hit| hit.ino != top) {
                 let [Cell::Number(uid), Cell::Number(size), Cell::Text(letter)] = &*hit.cells else {
                     unreachable!("every file has these attributes");
@@ -72,8 +85,10 @@ impl Node {
                 let is_dir = *letter == [FileType::Directory.letter()];
                 *found.entry(*uid as u32).or_default() +=
                     if is_dir { Amount::DIRECTORY } else { Amount::file(*size) };
+                dirs.extend((is_dir && !caller.reads_everything).then_some(hit.ino));
             }
+            shut += walk::count_shut(&self.core, dirs, &caller).await?;
         }
-        Ok(found)
+        Ok((found, shut))
     }
 }

@@ -34,18 +34,44 @@ struct Walk<'a> {
     unread: Vec<Ino>,
     unlisted: Vec<KeyRange>,
     found: ByUser,
+    /// The directories that the caller may not enter.
+    shut: u64,
 }
 
-pub async fn count(core: &Core, top: Ino, caller: &Caller) -> Result<ByUser> {
+/// With how many directories the caller may not enter.
+pub async fn count(core: &Core, top: Ino, caller: &Caller) -> Result<(ByUser, u64)> {
     if top == Ino::VOLUME || i64::try_from(top.0).is_err() {
         return Err(Error::NotFound);
     }
     core.env.mark(Mark::CountedByWalk);
-    let (view, failures, unlisted, found) = Default::default();
-    let mut walk =
-        Walk { core, caller, view, failures, seen: [top.0].into(), unread: vec![top], unlisted, found };
-    while !walk.unread.is_empty() || !walk.unlisted.is_empty() {
-        let is_to_read = walk.unlisted.is_empty() || walk.unread.len() >= INODES_AT_ONCE;
+    let walk = walk(core, vec![top], caller, true).await?;
+    match walk.found.values().copied().sum() {
+        Amount::NONE => Err(Error::NotFound),
+        Amount { directories: 0, .. } => Err(Error::NotDir),
+        _ => Ok((walk.found, walk.shut)),
+    }
+}
+
+/// How many of these directories the caller may not enter.
+pub async fn count_shut(core: &Core, dirs: Vec<Ino>, caller: &Caller) -> Result<u64> {
+    Ok(walk(core, dirs, caller, false).await?.shut)
+}
+
+async fn walk<'a>(core: &'a Core, unread: Vec<Ino>, caller: &'a Caller, descends: bool) -> Result<Walk<'a>> {
+    let (view, failures, unlisted, found, shut) = Default::default();
+    let mut walk = Walk {
+        core,
+        caller,
+        view,
+        failures,
+        seen: unread.iter().map(|ino| ino.0).collect(),
+        unread,
+        unlisted,
+        found,
+        shut,
+    };
+    while !walk.unread.is_empty() || descends && !walk.unlisted.is_empty() {
+        let is_to_read = !descends || walk.unlisted.is_empty() || walk.unread.len() >= INODES_AT_ONCE;
         match if is_to_read { walk.read().await } else { walk.list().await } {
             Ok(()) => walk.failures = walk.failures.saturating_sub(1),
             Err(Error::Retry | Error::Disk(Mismatch(_))) if walk.failures < MOST_FAILURES => {
@@ -55,11 +81,7 @@ pub async fn count(core: &Core, top: Ino, caller: &Caller) -> Result<ByUser> {
         }
         shoal_env::yield_now().await;
     }
-    match walk.found.values().copied().sum() {
-        Amount::NONE => Err(Error::NotFound),
-        Amount { directories: 0, .. } => Err(Error::NotDir),
-        _ => Ok(walk.found),
-    }
+    Ok(walk)
 }
 
 /// A step that fails changes nothing.
@@ -100,6 +122,7 @@ impl Walk<'_> {
         }
 
         self.unread.truncate(first);
+        self.shut += found.values().map(|it| it.directories as u64).sum::<u64>() - dirs.len() as u64;
         self.unlisted.extend(dirs);
         found.into_iter().for_each(|(uid, amount)| *self.found.entry(uid).or_default() += amount);
         Ok(())

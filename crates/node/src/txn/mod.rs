@@ -86,7 +86,7 @@ pub struct Txn<'a> {
     /// It stops queueing for its file's lock if a turn begins, as one that fills pages does. It must join that turn.
     pub passes_queue: bool,
     /// A file, and its old and new sizes.
-    resized: Option<(Ino, u64, u64)>,
+    pub resized: Option<(Ino, u64, u64)>,
     sequels: SmallVec<[(Sequel, Ino); 4]>,
     /// For calls that came through a ring: the inode that was lent, and when they were made.
     leased: Option<(Ino, Timestamp)>,

@@ -26,7 +26,7 @@ async fn retag(node: &Client, files: &[&(String, Ino)], key: &str, value: &str) 
     let retag = Retag { set: vec![tag(&format!("{key}={value}"))], remove: Vec::new() };
     let paths = Vec::from_iter(files.iter().map(|(path, _)| path.as_bytes()));
     let outcomes = node.node.retag_paths(Ino::ROOT, &paths, &retag, &Tagger::ROOT).await.unwrap();
-    assert_eq!(outcomes, vec![Ok(()); files.len()]);
+    assert_eq!(Vec::from_iter(outcomes.into_iter().map(|it| it.map(drop))), vec![Ok(()); files.len()]);
     for (_, ino) in files {
         let (name, existing) = (format!("user.tag.{key}"), Existing::Either);
         let op = Op::SetXattr { ino: *ino, name, value: value.into(), existing };

@@ -52,7 +52,7 @@ fn the_library_is_refused_on_every_node_and_after_a_failover() {
                 node.append(ino, b"x").await,
                 node.punch_hole(ino, 0, 1).await,
                 node.set_tag(ino, b"a", b"y").await,
-                node.retag(&[ino], &retag, &Tagger::ROOT).await.unwrap().remove(0),
+                node.retag(&[ino], &retag, &Tagger::ROOT).await.unwrap().remove(0).map(drop),
                 node.unlink(Ino::ROOT, b"raw").await,
                 node.create(Ino::ROOT, b"new", New::file(0o644)).await.map(drop),
             ];

@@ -11,7 +11,6 @@ use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use shoal_format::Tag;
 use shoal_format::spreadsheet::{Field, unescape};
-use shoal_node::Retag;
 
 pub use self::cells::Cells;
 use self::cells::Values;
@@ -74,7 +73,7 @@ impl<R: Read> Manifest<R> {
                 self.columns.len()
             )));
         }
-        let mut row = Row { number, path: Vec::new(), retag: Retag::default() };
+        let mut row = Row { number, ..Row::default() };
         for (place, (column, cell)) in self.columns.iter().zip(record).enumerate() {
             match column {
                 Column::Path => row.path = unescape(cell, Field::Name).0.into(),
