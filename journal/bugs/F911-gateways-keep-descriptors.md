@@ -8,7 +8,7 @@
 
 **Fix.** Ganesha's configuration has it close idle descriptors every second. The unit of Samba's mount ends the share's sessions once it has mounted, and the trial runs that very line.
 
-**A wrong guess.** `smbcontrol close-share` leaves the connection up. The client of Linux 6.1 then gave `EAGAIN` for as long as we waited.
+**Wrong guesses.** Ending every session let a client carry on under a lock that it had lost (`smb-client-hears-of-a-lost-lock`), so those with locks are spared. `smbcontrol close-share` leaves the connection up. The client of Linux 6.1 then gave `EAGAIN` for as long as we waited.
 
 **Tests.** `nfs-gateway-keeps-closed-files`, `smb-refuses-after-a-remount`.
 

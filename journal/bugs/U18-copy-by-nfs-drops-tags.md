@@ -1,11 +1,12 @@
-# U18: a copy by NFS drops tags without a word (open)
+# U18: a copy by NFS or SMB drops or changes tags without a word (open)
 
-**How it shows.** A review of the documents suspected it. Linux's NFS client ran `cp -a` on a tagged file. It exited with 0, and the copy had no tag. Through a mount the tag was kept.
+**Found by** a review of the documents, and an independent test of the exports.
 
-**Cause.** Not traced. `cp -a` is silent where extended attributes aren't offered, so either Ganesha or this client doesn't carry them.
+**By NFS,** `cp -a` exits with 0, and the copy has no tags. Ganesha 4.3 offers no extended attributes for a local file system, and `cp -a` is then silent. It has no setting for them, and the same script fails on ext4 that is exported in the same way.
+By its source, release 6.5 lacks them too. We built release 7.0, and the trial passed with it and the package's configuration. No other trial was run to its end with that build, and Debian 12 has only 4.3.
 
-**Fix.** None was tried. NFS 4.2 has extended attributes, so a gateway that offers them may mend it.
+**By SMB,** `T=4.5 t=1200 checked=` became `T=1200`. That protocol's attributes ignore case, and an empty value removes one. The same script gives the same tags on ext4. With `ea support = no`, `cp -a` would drop every tag.
 
-**Not tried.** SMB, and whether Ganesha unlinks another node's file when a creating open fails late.
+**Not tried.** Whether Ganesha unlinks another node's file when a creating open fails late.
 
-**Test.** The trial `copy-by-nfs-drops-tags` is expected to fail.
+**Tests.** `copy-by-nfs-drops-tags` and `copy-by-smb-changes-tags` are expected to fail.

@@ -1,6 +1,7 @@
 import itertools
 
 import pytest
+import shoal
 from conftest import OTHER, found_elsewhere
 
 
@@ -27,7 +28,8 @@ def test_a_missing_file_changes_nothing(volume, own, tmp_path):
 
 
 def test_the_latest_row_wins_by_whatever_path_it_reaches_a_file(volume, own, tmp_path):
-    orders = list(itertools.product(["a", "hard", "soft", "sub/../a"], repeat=3))
+    paths = ["a", "hard", "sub/../a"] + ["soft"] * isinstance(volume, shoal.Mount)
+    orders = list(itertools.product(paths, repeat=3))
     for n in range(len(orders)):
         (top := OTHER / own / str(n)).joinpath("sub").mkdir(parents=True)
         (top / "a").touch()

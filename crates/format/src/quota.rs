@@ -108,6 +108,13 @@ pub struct Quota {
     pub is_filling: bool,
 }
 
+impl Quota {
+    /// It has been removed, or its directory has, and some files still have its label.
+    pub fn has_ended(&self) -> bool {
+        self.limits == Limits::default()
+    }
+}
+
 #[derive(Debug, Clone, Default)]
 pub struct Table {
     pub all: BTreeMap<Subject, Quota>,

@@ -3,8 +3,8 @@
 //! Every inode has a [`Footprint`], which follows from its own bytes. The volume's totals are the sum of all footprints,
 //! and a commit carries its change to that sum. So they are exact as of each commit, and one pass over the inodes verifies them.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Neg};
 
@@ -295,7 +295,10 @@ impl Totals {
     }
 
     /// Every quota, with what counts towards it.
-    pub fn quotas(&self, spares_nameless: bool) -> quota::Table {
+    ///
+    /// A tree that has ended stays, without limits, until its files have been relabelled. So they go on counting towards
+    /// the trees around it, which `former_outer` tells. If it doesn't know, they count towards where they are going.
+    pub fn quotas(&self, spares_nameless: bool, former_outer: impl Fn(Ino) -> Option<Ino>) -> quota::Table {
         let quota = |limits, outer| quota::Quota { limits, outer, used: Amount::NONE, is_filling: false };
         let users =
             self.user_limits.iter().map(|(uid, limits)| (Subject::User(*uid), quota(*limits, Ino::ROOT)));
@@ -306,6 +309,21 @@ impl Totals {
             table.all.entry(Subject::Tree(tree)).and_modify(|quota| quota.is_filling = true);
         }
         if !table.all.is_empty() {
+            let in_use = BTreeSet::from_iter(self.sums.iter().filter_map(|(line, _)| match line {
+                Line::Held { tree, naming, .. } if naming != Naming::Nameless => Some(tree),
+                _ => None,
+            }));
+            for &ended in in_use.iter().filter(|tree| **tree != Ino::ROOT) {
+                table.all.entry(Subject::Tree(ended)).or_insert_with(|| {
+                    let own_mark =
+                        self.relabellings().find(|(dir, ..)| *dir == ended).map(|(_, tree, _)| tree);
+                    let around = former_outer(ended).map(|outer| quota::trees_around(outer, &former_outer));
+                    let former = around.into_iter().flatten().find(|tree| in_use.contains(tree));
+                    let goals = BTreeSet::from_iter(self.relabellings().map(|(_, tree, _)| tree));
+                    let outer = own_mark.or(former).or(goals.first().copied().filter(|_| goals.len() == 1));
+                    quota::Quota { is_filling: true, ..quota(Limits::default(), outer.unwrap_or(Ino::ROOT)) }
+                });
+            }
             self.sums.iter().for_each(|(line, amount)| table.charge(line, amount));
         }
         table

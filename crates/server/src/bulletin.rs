@@ -42,8 +42,10 @@ impl Bulletins {
 
 fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
     let (totals, edition) = (state.features.totals(), last.edition + 1);
+    let outers = BTreeMap::from_iter(last.quotas.iter().map(|(_, subject, quota)| (*subject, quota.outer)));
+    let former_outer = |tree| outers.get(&Subject::Tree(tree)).copied();
     let mut changed: BTreeMap<_, _> =
-        totals.map(|totals| totals.quotas(spares_nameless).all).unwrap_or_default();
+        totals.map(|totals| totals.quotas(spares_nameless, former_outer).all).unwrap_or_default();
     let has_lost_any = last.quotas.iter().any(|(_, subject, _)| !changed.contains_key(subject));
     let mut quotas = last.quotas.to_vec();
     quotas.retain(|(_, subject, quota)| {

@@ -8,6 +8,9 @@
 //! It looks a symbolic link up three times: for its size, its handle and its target. Any failure of the last ends the
 //! listing. So a link that goes or is replaced after the first leaves a ghost of its own, which has its target.
 //!
+//! Samba opens each listed name with `O_PATH`, and leaves it out if `fstat` then fails. So on a mount made with `--smb`
+//! that thread still gets the attributes of the file that it has just found, as it would on a local file system.
+//!
 //! The rest is elsewhere: each change is committed (`requests/terms.rs`), modes allow no more than ACLs
 //! ([`Node::fold_acls_into_modes`](shoal_node::Node::fold_acls_into_modes)), and any truncation clears set-ID bits.
 
@@ -53,6 +56,7 @@ struct Batch {
     dir: Ino,
     thread: u32,
     names: BTreeMap<Vec<u8>, Fate>,
+    last_found: Option<Attr>,
 }
 
 #[derive(Default)]
@@ -126,6 +130,12 @@ impl Listed {
 }
 
 impl Mounted {
+    /// Ganesha opens a file for writing to take any lock, and falls back on reading only after `EACCES`.
+    pub fn refusal_of_open(&self, error: Error) -> Error {
+        let is_unwritable = matches!(error.errno(), libc::EPERM | libc::EROFS | libc::ETXTBSY);
+        if self.terms.options.nfs && is_unwritable { Error::Denied } else { error }
+    }
+
     /// After each read of a directory.
     pub fn note_listed(
         &self,
@@ -133,10 +143,10 @@ impl Mounted {
         (dir, handle): (Ino, FileHandle),
         names: impl Iterator<Item = impl AsRef<[u8]>>,
     ) {
-        if self.terms.options.nfs {
+        if self.terms.options.is_gateway() {
             let names = names.map(|name| (name.as_ref().to_vec(), Fate::Listed)).collect();
             self.listed.forget(handle);
-            self.listed.0.lock().push(Batch { handle, dir, thread, names });
+            self.listed.0.lock().push(Batch { handle, dir, thread, names, last_found: None });
         }
     }
 
@@ -156,6 +166,11 @@ impl Mounted {
         found: &Result<Attr>,
     ) -> Option<Substitute> {
         let is_missing = matches!(found, Err(Error::NotFound));
+        if let (true, Ok(found)) = (self.terms.options.smb, found) {
+            let mut batches = self.listed.0.lock();
+            let own = batches.iter_mut().filter(|batch| (batch.dir, batch.thread) == (dir, thread));
+            own.for_each(|batch| batch.last_found = Some(found.clone()));
+        }
         if is_missing && self.terms.options.smb && name == SMB_MARKER_NAME {
             return Some(Substitute::File(MARKER));
         } else if !self.terms.options.nfs {
@@ -179,6 +194,16 @@ impl Mounted {
             self.listed.with_fate(thread, (dir, name), |fate| fate.meet(found.as_ref().ok(), target))??;
         found.iter().for_each(|found| self.withhold(found.ino));
         Some(substitute)
+    }
+
+    /// For a file that has been deleted, if it is the last that this thread has found while listing.
+    pub fn attr_as_listed(&self, thread: u32, ino: Ino) -> Option<FileAttr> {
+        let batches = self.listed.0.lock();
+        let mut found = batches
+            .iter()
+            .filter(|batch| batch.thread == thread)
+            .filter_map(|batch| batch.last_found.clone());
+        found.find(|attr| attr.ino == ino).map(|attr| convert::attr(&Attr { nlink: 0, ..attr }))
     }
 
     pub fn target_of_substitute(&self, ino: Ino) -> Option<Vec<u8>> {

@@ -146,8 +146,14 @@ impl Filesystem for Requests {
         }
         answer!(self, reply, asker, |fs| {
             let (shown, inside) = fs.through_gate(asker, ino(file), || fs.show_attr(asker, ino(file))).await;
-            Ok((shown?, inside))
-        }, |((attr, _clearing), _inside)| fs.lend_attr(reply, asker.thread, &attr));
+            match shown {
+                Err(Error::Stale) => Ok((Err(fs.attr_as_listed(asker.thread, ino(file)).ok_or(Error::Stale)?), inside)),
+                shown => Ok((Ok(shown?), inside)),
+            }
+        }, |(shown, _inside)| match shown {
+            Ok((attr, _clearing)) => fs.lend_attr(reply, asker.thread, &attr),
+            Err(listed) => reply.attr(&std::time::Duration::ZERO, &listed),
+        });
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
@@ -259,7 +265,8 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |(handle, backing)| send_open(reply, handle, backing));
+        answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await.map_err(|error| fs.refusal_of_open(error)),
+            |(handle, backing)| send_open(reply, handle, backing));
     }
 
     fn release(

@@ -134,6 +134,7 @@ impl Snapshots {
             Err(error @ (Error::NotFound | Error::Stale | Error::Snapshot(Problem::Deleted))) => self
                 .mounted
                 .substitute(asker.thread, (dir, name), &Err(Error::NotFound))
+                .await
                 .map(Err)
                 .ok_or(error),
             found => found.map(Ok),

@@ -169,7 +169,7 @@ impl Filesystem for Router {
 
         open(file: INodeNo, flags: OpenFlags, drop_privileges: bool, reply: ReplyOpen) [file] => {
             if flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY {
-                return reply.error(Errno::EROFS);
+                return reply.error(convert::errno(&self.snapshots.mounted.refusal_of_open(shoal_node::Error::ReadOnlyMount)));
             }
             answer!(self, request, reply, |fs| if flags.0 & FOR_RUNNING == 0 { Ok(()) } else { fs.check_run(ino(file)).await },
                 |()| reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH))

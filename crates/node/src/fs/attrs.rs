@@ -80,11 +80,28 @@ impl File {
         } else {
             self.stored_attr()
         };
-        self.with_shown_mode(txn, attr)
+        // Ganesha tells clients of a change by the later of the two times, so that must differ after each.
+        let is_hidden = txn.state.folds_acls && attr.mtime > attr.ctime;
+        let ctime = if is_hidden {
+            Timestamp(attr.mtime.0.saturating_add(attr.ctime.0.rem_euclid(999_999_937)))
+        } else {
+            attr.ctime
+        };
+        self.with_shown_mode(txn, Attr { ctime, ..attr })
     }
 
     pub fn with_shown_mode(&self, txn: &Txn, attr: Attr) -> Attr {
         Attr { mode: self.shown_mode(txn).unwrap_or(self.mode & !0o077), ..attr }
+    }
+
+    /// What to store for a mode that was derived from the [shown one](File::shown_mode). Linux skips an ACL whose mask is
+    /// empty, and so its denials. A mask that only seemed empty therefore keeps the bits that others are given.
+    fn unfolded(&self, txn: &Txn, mode: u16) -> Step<u16> {
+        let (mask, others) = (self.mode & 0o070, mode & 0o007);
+        if (mode | self.shown_mode(txn)?) & 0o070 != 0 || mask == 0 || others == 0 {
+            return Ok(mode);
+        }
+        Ok(mode | Some(mask & others << 3).filter(|kept| *kept != 0).ok_or(Error::NotPermitted)?)
     }
 
     /// A mapped hole that could have been stored to counts as used, as it counts as data in `seek`.
@@ -243,7 +260,8 @@ impl Node {
                 file.put_xattr(txn, b"security.capability", None)?;
             }
             if let Some(mode) = set.mode {
-                file.chmod(txn, mode & 0o7777)?;
+                let mode = file.unfolded(txn, mode & 0o7777)?;
+                file.chmod(txn, mode)?;
             }
             let is_given =
                 set.uid.is_some_and(|uid| uid != file.uid) || set.gid.is_some_and(|gid| gid != file.gid);

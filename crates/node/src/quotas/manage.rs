@@ -34,7 +34,7 @@ impl Core {
     }
 
     fn quota(&self, subject: Subject) -> Option<Quota> {
-        self.with(|state| state.quotas.table.all.get(&subject).copied())
+        self.with(|state| state.quotas.table.all.get(&subject).copied()).filter(|quota| !quota.has_ended())
     }
 }
 
@@ -94,7 +94,7 @@ impl Node {
         let table = self.core.with(|state| state.quotas.table.all.clone());
         let sees_all = top == Ino::ROOT && caller.reads_everything && caller.covered.is_empty();
         let (mut shown, mut trees) = (Vec::new(), Vec::new());
-        for subject in table.keys().copied() {
+        for subject in table.keys().copied().filter(|subject| !table[subject].has_ended()) {
             match subject {
                 Subject::User(uid) => {
                     shown.extend((sees_all || uid == caller.uid).then_some((Vec::new(), subject)))

@@ -24,7 +24,7 @@ pub enum Cells {
 const ADVICE: &str = "give --decimal comma or --decimal point, or --verbatim to keep cells as they are";
 
 macro_rules! pattern {
-    ($name:ident, $text:literal) => {
+    ($name:ident, $text:expr) => {
         static $name: LazyLock<Regex> = LazyLock::new(|| Regex::new($text).expect("the pattern is sound"));
     };
 }
@@ -35,15 +35,24 @@ pattern!(
     r"(?xi)^(
         \d\d?/\d\d?/(\d\d){1,2}
       | \d\d?[.-]\ ?\d\d?[.-]\ ?(18|19|20)\d\d
-      | (0[1-9]|[12]\d|3[01])\.(0[1-9]|1[0-2])\.\d\d
+      | (0[1-9]|[12]\d|3[01]) (\.(0[1-9]|1[0-2])\. | -(0[1-9]|1[0-2])-) \d\d
+      # With smaller numbers it would more likely be a version.
+      | (1[3-9]|2\d|3[01])\.[1-9]\.[2-9]\d
+      | (19|20)\d\d\.\ ?(0[1-9]|1[0-2])\.\ ?[0-3]\d\.?
+      | (19|20)\d\d(0[1-9]|1[0-2])[0-3]\dT\d{4}(\d\d)?(Z|[+-]\d\d(\d\d)?)?
+      | MONTH-\d\d | (19|20)\d\d[\ -]MONTH[\ -]\d\d?
+      | \d\d?\.?[\ -](Mär|März|Mrz|Mai|Okt|Oktober|Dez|Dezember)\.?[\ -](\d\d){1,2}
       | \d{4}/\d\d?/\d\d? | (18|19|20)\d\d-(0?[1-9]|1[0-2])-[0-3]?\d
       | ((Mon|Tue|Wed|Thu|Fri|Sat|Sun)[a-z]*,?\ )? (
-            \d\d?\.?[\ -]? (Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*\.? ([\ -]\d\d | [\ -]?\d{4})
-          | (Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]*\.? \ +\d\d?,?\ (\d\d?:\d\d.*\ )?\d{4}
+            \d\d?(\.|st|nd|rd|th)?[\ -]? MONTH[a-z]*\.? ([\ -]\d\d | [\ -]?\d{4})
+          | MONTH[a-z]*\.? \ +\d\d?(st|nd|rd|th)?,?\ (\d\d?:\d\d.*\ )?\d{4}
         )
-    )((,?\ +|T)\d\d?:\d\d.*)?$"
+    )((,?\ +|T)\d\d?[:.]\d\d.*)?$"
+        .replace("MONTH", "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)")
+        .as_str()
 );
 
+#[derive(Default)]
 pub struct Values {
     cells: Cells,
     has_semicolons: bool,
@@ -53,17 +62,16 @@ pub struct Values {
     with_doubtful_point: BTreeMap<usize, (String, u64)>,
     /// The columns in which some number's point can only be a decimal point.
     with_decimal_point: BTreeSet<usize>,
+    /// By column, the first number such as `1,234` whose comma was taken for decimal, with its row.
+    with_doubtful_comma: BTreeMap<usize, (String, u64)>,
+    /// Likewise for one such as `192.168.100.200`, which was taken for an address.
+    with_address: BTreeMap<usize, (String, u64)>,
+    with_number: BTreeSet<usize>,
 }
 
 impl Values {
     pub fn new(cells: Cells, separator: u8) -> Self {
-        Self {
-            cells,
-            has_semicolons: separator == b';',
-            with_comma: None,
-            with_doubtful_point: BTreeMap::new(),
-            with_decimal_point: BTreeSet::new(),
-        }
+        Self { cells, has_semicolons: separator == b';', ..Self::default() }
     }
 
     pub fn of<'a>(&mut self, cell: &'a [u8], row: u64, column: usize) -> Result<Cow<'a, [u8]>, String> {
@@ -72,7 +80,7 @@ impl Values {
         }
         let text = super::text(cell)?.trim();
         let may_be_date =
-            text.bytes().filter(u8::is_ascii_digit).count() >= 3 && text.parse::<f64>().is_err();
+            text.bytes().filter(u8::is_ascii_digit).count() >= 2 && text.parse::<f64>().is_err();
         if may_be_date && shoal_format::filter::moment(text.as_bytes()).is_none() && DATE.is_match(text) {
             return Err(format!(
                 "no range would find the date `{text}`; save dates as 2024-03-31 09:30:00, or give --verbatim"
@@ -90,17 +98,33 @@ impl Values {
 
     /// At the manifest's end. Semicolons mostly come from locales in which a point groups thousands.
     pub fn conclude(&self) -> crate::Result<()> {
-        let mut doubts = self.with_doubtful_point.iter().filter(|_| self.has_semicolons);
-        let doubt = doubts.find(|(column, _)| !self.with_decimal_point.contains(column));
-        let Some((_, (point, row))) = doubt else { return Ok(()) };
-        let why = format!("the point in `{point}` could be a decimal point or not; {ADVICE}");
-        Err(crate::Error::Row { row: *row, why })
+        let refuse = |doubts: &BTreeMap<usize, (String, u64)>,
+                      stays: &dyn Fn(&usize) -> bool,
+                      [what, could]: [&str; 2]| {
+            let Some((_, (text, row))) = doubts.iter().find(|(column, _)| stays(column)) else {
+                return Ok(());
+            };
+            Err(crate::Error::Row { row: *row, why: format!("{what} `{text}` could be {could}; {ADVICE}") })
+        };
+        let has_point = |column: &usize| self.with_decimal_point.contains(column);
+        refuse(
+            &self.with_doubtful_point,
+            &|it| self.has_semicolons && !has_point(it),
+            ["the point in", "a decimal point or not"],
+        )?;
+        refuse(&self.with_doubtful_comma, &has_point, ["the comma in", "a decimal comma or not"])?;
+        refuse(
+            &self.with_address,
+            &|it| self.with_number.contains(it),
+            ["among numbers,", "an address or a number"],
+        )
     }
 
     fn convert(&mut self, text: &str, row: u64, column: usize) -> Result<Option<String>, String> {
         // Most numbers can be read in only one way, and need no pattern.
         if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
             self.with_decimal_point.extend(text.contains('.').then_some(column));
+            self.with_number.insert(column);
             return Ok(None);
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
@@ -111,9 +135,16 @@ impl Values {
         }
         let as_comma = WITH_COMMA.is_match(text).then(|| text.replace('.', "").replace(',', "."));
         let as_point = WITH_POINT.is_match(text).then(|| text.replace(',', ""));
+        if text.parse::<std::net::Ipv4Addr>().is_ok() {
+            if self.cells == Cells::DecimalComma && as_comma.is_some() {
+                self.with_address.entry(column).or_insert_with(|| (text.into(), row));
+            }
+            return Ok(None);
+        }
+        self.with_number.extend(as_comma.as_ref().map(|_| column));
         let converted = match (self.cells, as_comma, as_point) {
             (Cells::DecimalComma, number, _) | (Cells::DecimalPoint, _, number) => return Ok(number),
-            (_, Some(_), _) if !text.contains(',') && text.parse::<std::net::Ipv4Addr>().is_err() => {
+            (_, Some(_), _) if !text.contains(',') => {
                 self.with_doubtful_point.entry(column).or_insert_with(|| (text.into(), row));
                 None
             }
@@ -122,7 +153,10 @@ impl Values {
                 self.with_decimal_point.extend(as_point.map(|_| column));
                 None
             }
-            (_, Some(number), _) if self.has_semicolons => {
+            (_, Some(number), as_point) if self.has_semicolons => {
+                if as_point.is_some() {
+                    self.with_doubtful_comma.entry(column).or_insert_with(|| (text.into(), row));
+                }
                 self.with_comma.get_or_insert_with(|| text.into());
                 Some(number)
             }
