@@ -10,8 +10,8 @@ Found by a review of the code.
 
 Hiding the bits would break `cp -a`, and they can't be hidden from some users only, since all share the kernel's attributes. A second mount with `nosuid` would be missing from any bind mount that isn't recursive.
 
-An NFS client runs programs and opens devices by itself. So a mount for NFS refuses to read such a program, and shows a device with mode 000. Refusing the `open` wouldn't do: Ganesha opens a file for its attributes.
+An NFS client runs programs and opens devices by itself. So a mount for NFS hides the bits, and shows a device with mode 000. A backup refuses such a mount. At first it refused to read those programs, but an independent test showed that `chmod -R 2775` makes every data file look like one.
 
 **Test.** The trials `removed-set-user-id-program-still-runs`, `snapshot-gives-no-privileges` and `nfs-snapshot-gives-no-privileges`.
 
-**Cost.** A request for each name of each path in a snapshot. Users can't `stat` a device there. Neither kind can be restored by NFS.
+**Cost.** A request for each name of each path in a snapshot. Users can't `stat` a device there. A restore by NFS lacks those modes.

@@ -57,12 +57,13 @@ impl Entry {
         Ok(wanted)
     }
 
-    /// For a copy that was made by a release which dropped the flag.
+    /// For a copy that was last brought up to date with no sight of flags.
     pub fn take_flag_of(&self, original: &Entry) -> io::Result<()> {
-        if original.is_immutable()? {
-            rustix::fs::setxattr(self.path(), IMMUTABLE, &[], XattrFlags::empty())?;
+        match (original.is_immutable()? || original.xattr(IMMUTABLE).is_ok(), self.xattr(IMMUTABLE).is_ok()) {
+            (true, false) => Ok(rustix::fs::setxattr(self.path(), IMMUTABLE, &[], XattrFlags::empty())?),
+            (false, true) => Ok(rustix::fs::removexattr(self.path(), IMMUTABLE)?),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// All that decides who may use it.
@@ -74,11 +75,10 @@ impl Entry {
         Ok(self.access(&self.xattrs()?) == original.access(&original.xattrs()?))
     }
 
-    /// Times don't count.
-    pub fn has_all_attributes_of(&self, copy: &Entry) -> io::Result<bool> {
-        let (own, others) = (self.wanted_xattrs()?, copy.xattrs()?);
-        Ok(self.access(&own) == copy.access(&others)
-            && others.iter().all(|(name, value)| own.get(name) == Some(value)))
+    /// And its other extended attributes, but for the ACL.
+    pub fn has_all_tags_of(&self, copy: &Entry) -> io::Result<bool> {
+        let own = self.wanted_xattrs()?;
+        Ok(copy.xattrs()?.iter().all(|(name, value)| name == ACL || own.get(name) == Some(value)))
     }
 
     /// Whether this directory may keep some user from what is beneath it.
@@ -94,11 +94,12 @@ impl Entry {
         self.status.uid() == 0 && self.status.mode() & 0o011 == 0
     }
 
-    /// The first that differs. Reading a file may change its `atime`, so that doesn't count.
-    pub fn lacked_attribute(&self, original: &Entry, has_flags: bool) -> io::Result<Option<&'static str>> {
-        // A copy that an earlier release made lacks the flag, by no stranger's doing.
-        let is_older = !has_flags && self.xattr(IMMUTABLE).is_err();
-        self.lacked_of(original, &if is_older { original.xattrs()? } else { original.wanted_xattrs()? })
+    /// The first that differs. Reading a file may change its `atime`, so that doesn't count. Nor does the mark of the
+    /// immutable flag, which an earlier release can't see.
+    pub fn lacked_attribute(&self, original: &Entry) -> io::Result<Option<&'static str>> {
+        let mut wanted = original.xattrs()?;
+        wanted.extend(self.xattr(IMMUTABLE).map(|value| (IMMUTABLE.to_vec(), value)));
+        self.lacked_of(original, &wanted)
     }
 
     fn lacked_of(&self, original: &Entry, wanted: &Xattrs) -> io::Result<Option<&'static str>> {

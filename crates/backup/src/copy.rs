@@ -20,6 +20,7 @@ use shoal_format::Ino;
 
 use crate::complaints::Complaints;
 use crate::exceptions::{Exceptions, Reason};
+use crate::kept_attributes::is_keeper;
 use crate::marker::Marker;
 use crate::source::paths_of;
 use crate::staging::Staging;
@@ -131,7 +132,11 @@ impl<'a> Copier<'a> {
                 let copy = self.copy.at(path)?;
                 // The original's mode may be older than the files that are kept here.
                 if copy.is_closed()
-                    && self.found.lock().beneath(path).any(|(_, it)| matches!(it, Reason::Lost(_)))
+                    && self
+                        .found
+                        .lock()
+                        .beneath(path)
+                        .any(|(path, it)| matches!(it, Reason::Lost(_)) && !is_keeper(path))
                 {
                     return Err(io::Error::other("it stays closed while files are kept in it"));
                 }
@@ -295,8 +300,7 @@ impl<'a> Copier<'a> {
     }
 
     pub fn is_equal(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        Ok(copy.lacked_attribute(original, self.marker.has_flags)?.is_none()
-            && self.has_contents_of(copy, original)?)
+        Ok(copy.lacked_attribute(original)?.is_none() && self.has_contents_of(copy, original)?)
     }
 
     /// Equal sizes and times prove nothing, since programs can set those.

@@ -11,11 +11,20 @@ use crate::tree::{Entry, join, split};
 
 const PREFIX: &str = ".shoal-kept-attributes-";
 
+pub fn is_keeper(path: &[u8]) -> bool {
+    split(path).1.starts_with(PREFIX.as_bytes())
+}
+
+/// A copy that an unfinished run has closed has only its tags left.
+fn has_all_of(original: &Entry, copy: &Entry) -> io::Result<bool> {
+    Ok((copy.is_closed() || copy.has_access_of(original)?) && original.has_all_tags_of(copy)?)
+}
+
 impl Copier<'_> {
     /// Comes before any attribute of the directory `copy` is changed.
     pub fn keep_attributes(&self, path: &[u8], copy: &Entry, original: &Entry) -> io::Result<()> {
         let Some(Reason::Lost((seconds, _))) = self.known.covering(path) else { return Ok(()) };
-        if copy.is_closed() || !self.marker.may_remove(copy) || original.has_all_attributes_of(copy)? {
+        if !self.marker.may_remove(copy) || has_all_of(original, copy)? {
             return Ok(());
         }
         let (aside, name) = (self.staging.new_place()?, format!("{PREFIX}{seconds}"));
@@ -31,10 +40,9 @@ impl Copier<'_> {
 
     /// Whether `copy` is such an empty directory, and the volume has all that it keeps.
     pub fn are_attributes_back(&self, path: &[u8], copy: &Entry) -> io::Result<bool> {
-        let (dir, name) = split(path);
-        if !name.starts_with(PREFIX.as_bytes()) || !copy.status.is_dir() {
+        if !is_keeper(path) || !copy.status.is_dir() {
             return Ok(false);
         }
-        self.original.find(dir)?.map_or(Ok(false), |original| original.has_all_attributes_of(copy))
+        self.original.find(split(path).0)?.map_or(Ok(false), |original| has_all_of(&original, copy))
     }
 }

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-use crate::source::{Identity, Source};
+use crate::source::{Identity, Source, is_home};
 use crate::tree::{Entry, Time, Tree};
 
 /// Only root can see or set it.
@@ -109,7 +109,9 @@ impl Marker {
     /// A copy of a `shoal up` directory needs no claim, and so has its original's identity. One that was moved has left none behind.
     fn is_of(&self, source: &Source) -> bool {
         let is_elsewhere = |(former, present): (&String, &String)| {
-            Path::new(former).canonicalize().is_ok_and(|former| former != Path::new(present))
+            Path::new(former)
+                .canonicalize()
+                .is_ok_and(|former| former != Path::new(present) && is_home(&former))
         };
         self.source == source.identity
             && !self.home.as_ref().zip(source.home.as_ref()).is_some_and(is_elsewhere)

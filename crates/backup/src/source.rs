@@ -48,6 +48,11 @@ pub fn paths_of(dir: &Entry, inos: impl IntoIterator<Item = Ino>) -> io::Result<
     Ok(paths)
 }
 
+/// Whether it is a directory of `shoal up`.
+pub fn is_home(dir: &Path) -> bool {
+    dir.join(shoal_cluster::MANIFEST).is_file()
+}
+
 fn prefix(marker: &Marker) -> String {
     format!("backup-{:08x}-", marker.id)
 }
@@ -76,13 +81,17 @@ impl Source {
         });
         let no_root = "the volume's root, which has `.snapshots`, isn't mounted above this directory";
         let root = roots.next().ok_or(io::Error::new(ErrorKind::NotFound, no_root))??;
+        if shoal_fuse::is_for_nfs(root) {
+            let why = "a mount for NFS doesn't show files' true modes; back up through another";
+            return Err(io::Error::new(ErrorKind::InvalidInput, why));
+        }
         let mut barriers = Vec::new();
         for above in absolute.ancestors().skip(1).take_while(|above| above.starts_with(root)) {
             let dir = Tree::open(above)?.top()?;
             barriers.extend(dir.bars_anyone()?.then_some(dir));
         }
         let home = shoal_fuse::s3_of(root).and_then(|file| file.parent()?.canonicalize().ok());
-        let home = home.filter(|home| root.starts_with(home)).map(|home| home.to_string_lossy().into());
+        let home = home.filter(|home| is_home(home)).map(|home| home.to_string_lossy().into());
         Ok(Self { top, root: root.into(), barriers, identity, home })
     }
 

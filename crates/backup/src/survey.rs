@@ -63,7 +63,7 @@ impl Copier<'_> {
                     }
                 }
                 // Whoever takes a stray file away again leaves a new time behind.
-                if path != b"." && copy.lacked_attribute(&original, self.marker.has_flags)?.is_some() {
+                if path != b"." && copy.lacked_attribute(&original)?.is_some() {
                     self.found.lock().directories.insert(path.into());
                 }
             }

@@ -67,17 +67,18 @@ impl Copier<'_> {
         })
     }
 
-    /// For a copy that has been kept. A lost file is back once its original has the same contents, or later ones.
+    /// For a copy that has been kept. A lost file is back once its original has the same contents and tags, or has been
+    /// written since the copy was made. A later date alone proves nothing, since `mv` and `rsync` bring in earlier ones.
     fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        match reason {
-            // Whatever its date, a version that is older than the last run is not the later one.
-            Reason::Lost(time) if original.ctime() >= time => {
-                let is_later =
-                    copy.status.file_type() == original.status.file_type() && original.mtime() > copy.mtime();
-                Ok(is_later || self.has_contents_of(copy, original)?)
-            }
-            _ => self.is_equal(copy, original),
+        let Reason::Lost(last_run) = reason else { return self.is_equal(copy, original) };
+        let made = copy.birth().map_or(last_run, |birth| birth.min(last_run));
+        if original.ctime() < made {
+            return self.is_equal(copy, original);
         }
+        let is_written_since = copy.status.file_type() == original.status.file_type()
+            && original.mtime() > copy.mtime()
+            && (made..=original.ctime()).contains(&original.mtime());
+        Ok(is_written_since || original.has_all_tags_of(copy)? && self.has_contents_of(copy, original)?)
     }
 
     /// True for a directory that is to be filled.

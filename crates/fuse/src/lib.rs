@@ -104,6 +104,7 @@ pub use crate::control::{
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
+pub use crate::mounted::nfs::is_for_nfs;
 use crate::open_files::OpenFiles;
 pub use crate::options::{Options, Restrictions, VOLUME_XATTR, access_of, s3_of};
 pub use crate::pages::pinned::run_tester as run_page_tester;

@@ -78,6 +78,12 @@ impl Substitute {
     }
 }
 
+/// Whether the mount with this root was made with `--nfs`.
+pub fn is_for_nfs(root: &std::path::Path) -> bool {
+    let name: &std::ffi::OsStr = std::os::unix::ffi::OsStrExt::from_bytes(MARKER_NAME);
+    rustix::fs::lstat(root.join(name)).is_ok_and(|found| found.st_ino == MARKER.0)
+}
+
 pub fn is_substitute(ino: Ino) -> bool {
     ino.0 >> 60 == MARKER.0 >> 60
 }

@@ -18,14 +18,15 @@ fn is_device(file: &Attr) -> bool {
 }
 
 impl Snapshots {
-    /// An NFS client opens a device by its mode alone.
+    /// An NFS client runs programs and opens devices by their modes alone.
     pub(super) fn disarm(&self, file: Attr) -> Attr {
-        if self.mounted.terms.options.nfs && is_device(&file) { Attr { mode: 0, ..file } } else { file }
-    }
-
-    /// An NFS client runs a program by reading it.
-    pub(super) async fn check_read(&self, ino: Ino) -> Result<()> {
-        if self.mounted.terms.options.nfs { self.check_run(ino).await } else { Ok(()) }
+        let mode = match file.file_type {
+            _ if !self.mounted.terms.options.nfs => file.mode,
+            _ if is_device(&file) => 0,
+            FileType::Regular => file.mode & !(libc::S_ISUID | libc::S_ISGID) as u16,
+            _ => file.mode,
+        };
+        Attr { mode, ..file }
     }
 
     /// Every path into a snapshot comes here name by name, since the kernel keeps none of those.

@@ -176,7 +176,6 @@ impl Filesystem for Router {
         };
         read(file: INodeNo, by: FileHandle, offset: u64, len: u32, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData) [file] =>
             answer!(self, request, reply, |fs| {
-                fs.check_read(ino(file)).await?;
                 let Located { view, ino, .. } = fs.locate(ino(file)).await?;
                 view.read_parts(ino, offset, len as usize, shoal_node::Reader::Program).await
             }, |parts| send_parts(reply, &parts));
