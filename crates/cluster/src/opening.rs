@@ -133,6 +133,13 @@ impl<'a> Opening<'a> {
     }
 }
 
+/// By index.
+pub fn removed_disks(cluster: &Cluster) -> Result<Vec<usize>> {
+    let (_env, devices) = cluster.access.connect(Threads::NODE)?;
+    let all = block_on(Labelled::open_all(&devices))?;
+    Ok(all.iter().filter(|it| it.is_removed()).map(|it| it.label.index).collect())
+}
+
 /// An earlier release may have kept no notes in this directory. Then it would have served the disk too.
 fn claim_of_upgrade(call: &RollCall) -> Option<Claim> {
     let is_calm = call

@@ -12,7 +12,7 @@ use shoal_format::witness::{Claim, ClaimKind};
 use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
-use crate::opening::Opening;
+use crate::opening::{Opening, removed_disks};
 use crate::pid_file::Sighting;
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
 use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
@@ -243,6 +243,8 @@ impl Cluster {
         let site = if running { site } else { Site::choose(dir, Some(site))? };
         let mut new = Manifest { copy, has_moved, ..manifest(true, (stores, outside), site) };
         new.removed.clone_from(&old.manifest.removed);
+        // A backup may be from before a removal.
+        new.removed.retain(|index| !(kind.is_some_and(ClaimKind::overrules) && old.disk(*index).read_dir().is_ok_and(|mut it| it.next().is_some())));
         if new.added.is_empty() && new.site == old.manifest.site {
             new.added = old.manifest.added.clone();
         }
@@ -253,14 +255,17 @@ impl Cluster {
     pub fn drop_store(dir: &Path, index: usize) -> Result<()> {
         let lock = crate::open_lock(&Self::open(dir)?.dir)?;
         lock.lock()?;
-        let mut cluster = Self::open(dir)?;
-        if index >= cluster.manifest.stores {
+        Self::open(dir)?.forget_store(index)
+    }
+
+    fn forget_store(&mut self, index: usize) -> Result<()> {
+        if index >= self.manifest.stores {
             return Ok(());
         }
-        cluster.stop(cluster.manifest.named(Role::Store).filter(|name| name.index == index))?;
-        cluster.manifest.removed.insert(index);
-        cluster.record(&cluster.manifest)?;
-        cluster.save_prometheus()
+        self.stop(self.manifest.named(Role::Store).filter(|name| name.index == index))?;
+        self.manifest.removed.insert(index);
+        self.record(&self.manifest)?;
+        self.save_prometheus()
     }
 
     fn record(&self, manifest: &Manifest) -> Result<()> {
@@ -284,6 +289,9 @@ impl Cluster {
         opened?;
         self.await_all(Role::Server)?;
         self.await_leader()?;
+        if old.is_some_and(|old| old.removed != self.manifest.removed) {
+            removed_disks(self)?.into_iter().try_for_each(|index| self.forget_store(index))?;
+        }
         self.start_all(Role::Node, &[])?;
         self.await_all(Role::Node)
     }
