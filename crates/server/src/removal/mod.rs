@@ -134,6 +134,7 @@ impl Remover {
             (has_spans && state.accounts.open_nodes().next().is_none())
                 .then(|| "a mount to move the data".into()),
             trouble.map(|why| format!("metadata that can't be moved: {why}")),
+            (!state.catalog.main.is_healthy()).then(|| "damaged metadata to read right, or for `shoal repair`".into()),
             has_damaged_data(leaving.disk).then(|| "damaged files to be deleted or restored".into()),
             holder.map(|member| format!("{:?} to give back its space", member.name)),
             named_snapshot(state)
