@@ -17,7 +17,7 @@ use shoal_env::Env;
 use shoal_format::VolumeId;
 use shoal_format::machine_keys::KeyId;
 use shoal_format::witness::{
-    FormerNotes, Line, Member, Note, Notes, Phase, Report, RollCall, Stance, WitnessId,
+    FormerNotes, Line, Member, Note, Notes, Phase, Report, Role, RollCall, Stance, WitnessId,
 };
 
 pub use self::claim::claim;
@@ -184,7 +184,7 @@ impl Witness {
         }
     }
 
-    /// Durably notes the furthest that this process has known `first` to be. A leader acknowledges nothing before that.
+    /// Notes the furthest that this process has known `first` to be. A leader does so durably, and acknowledges nothing before that.
     pub async fn note(&self, first: &dyn Disk) -> Result<()> {
         let mut doubt = None;
         loop {
@@ -199,7 +199,10 @@ impl Witness {
                 let (round, note) = (call.round, Note { timeline: call.roster.timeline, progress, written });
                 let writing = self.blocking(move |inner| {
                     let objection = inner.write(call.line(), note, |it| call.objection(it))?;
-                    inner.notebook.sync().map(|()| objection)
+                    if inner.member.role == Role::Server {
+                        inner.notebook.sync()?;
+                    }
+                    Ok(objection)
                 });
                 let Some(stance) = self.unless_stuck(writing).await? else { return Ok(()) };
                 doubt = Some((round, stance));
@@ -239,7 +242,8 @@ impl Witness {
             if std::mem::replace(&mut noted, known) != known {
                 let noting = async {
                     first.lead().await?;
-                    self.note(first).await
+                    self.note(first).await?;
+                    self.sync().await
                 };
                 if let Err(error) = noting.await {
                     return error;
