@@ -244,7 +244,10 @@ impl Cluster {
         let mut new = Manifest { copy, has_moved, ..manifest(true, (stores, outside), site) };
         new.removed.clone_from(&old.manifest.removed);
         // A backup may be from before a removal.
-        new.removed.retain(|index| !(kind.is_some_and(ClaimKind::overrules) && old.disk(*index).read_dir().is_ok_and(|mut it| it.next().is_some())));
+        new.removed.retain(|index| {
+            !(kind.is_some_and(ClaimKind::overrules)
+                && old.disk(*index).read_dir().is_ok_and(|mut it| it.next().is_some()))
+        });
         if new.added.is_empty() && new.site == old.manifest.site {
             new.added = old.manifest.added.clone();
         }

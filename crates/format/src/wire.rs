@@ -820,6 +820,8 @@ pub struct News {
 pub struct Room {
     pub adding: u64,
     pub deleting: u64,
+    /// What counts as deleting may also make an inode's times take more bytes.
+    pub allows_longer_times: crate::release::Since<17, bool>,
 }
 
 impl News {

@@ -109,11 +109,22 @@ impl File {
     }
 
     /// For a change that may use the reserve, before it is stored. If it frees nothing, a longer size or time would take
-    /// from the reserve for good. So there must then be room to add.
+    /// from the reserve for good. So there must then be room for that.
     pub fn check_growth(&self, txn: &mut Txn) -> Step<()> {
-        let stored = txn.get(&Key::inode(self.ino))?.map_or(0, |inode| inode.len());
-        let is_free = self.trimming || txn.frees_sectors() || self.inode.with_encoded(<[u8]>::len) <= stored;
-        if is_free { Ok(()) } else { txn.state.check_room_to_add() }
+        let stored = txn.get(&Key::inode(self.ino))?;
+        let fits =
+            |inode: &Inode| inode.with_encoded(<[u8]>::len) <= stored.as_ref().map_or(0, |it| it.len());
+        if self.trimming || txn.frees_sectors() || fits(&self.inode) {
+            return Ok(());
+        }
+        match stored.as_deref().map(Inode::decode).transpose()? {
+            Some(Inode { atime, mtime, ctime, .. })
+                if fits(&Inode { atime, mtime, ctime, ..self.inode.clone() }) =>
+            {
+                txn.state.check_room_for_times()
+            }
+            _ => txn.state.check_room_to_add(),
+        }
     }
 
     /// Notes that a directory, loaded for stamping, has gained or lost a name. Once per transaction.

@@ -94,6 +94,8 @@ pub enum Shortfall {
     Room,
     /// Likewise, for an operation that might have deleted something, but turns out to add.
     RoomToAdd,
+    /// Likewise, if only its times take more bytes.
+    RoomForTimes,
 }
 
 impl State {
@@ -242,7 +244,11 @@ impl Core {
         effect: Effect,
         since: &mut Option<Instant>,
     ) -> Result<()> {
-        let effect = if matches!(shortfall, Shortfall::RoomToAdd) { Effect::Adds } else { effect };
+        let effect = if matches!(shortfall, Shortfall::RoomToAdd | Shortfall::RoomForTimes) {
+            Effect::Adds
+        } else {
+            effect
+        };
         let (steps, had_changes) =
             self.with(|state| (state.orphans.steps(), !state.items.is_all_committed()));
         match self.get_space_now(shortfall, effect).await {
@@ -269,6 +275,7 @@ impl Core {
                 (Wish::Grant(SpaceUse::Log, crumb), Wish::Grant(SpaceUse::Deleting, crumb), is_for_others)
             }
             Shortfall::Room | Shortfall::RoomToAdd => return self.get_room(effect).await,
+            Shortfall::RoomForTimes => return self.get_room_for_times().await,
         };
         let is_last_hope = takes_new_space(effect);
         let asking = self.ask(usual, is_last_hope);

@@ -22,6 +22,11 @@ impl State {
         if self.room_left(effect) > 0 { Ok(()) } else { Miss::Space(Shortfall::Room).stop() }
     }
 
+    pub fn check_room_for_times(&self) -> Step<()> {
+        let has_room = self.news.room.allows_longer_times.0 || self.room_left(Effect::Adds) > 0;
+        if has_room { Ok(()) } else { Miss::Space(Shortfall::RoomForTimes).stop() }
+    }
+
     pub fn check_room_to_add(&self) -> Step<()> {
         self.check_room(Effect::Adds).or_else(|_| Miss::Space(Shortfall::RoomToAdd).stop())
     }
@@ -35,6 +40,14 @@ impl Core {
             self.refresh().await?;
         }
         if is_read_only() { Err(Error::ReadOnly) } else { Ok(()) }
+    }
+
+    /// Deletions may have taken that room for a while. Waiting for room to add has the leader finish them.
+    pub(super) async fn get_room_for_times(&self) -> Result<()> {
+        match self.get_room(Effect::Adds).await {
+            Err(Error::NoSpace) if self.with(|state| state.news.room.allows_longer_times.0) => Ok(()),
+            got => got,
+        }
     }
 
     /// After this the operation should run again.

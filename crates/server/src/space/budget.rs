@@ -7,6 +7,7 @@
 //! A budget follows from the durable state and the [hosts](super::hosts) alone, so a new leader or an added disk changes nobody's share.
 
 use shoal_format::limits::SECTOR;
+use shoal_format::release::Since;
 use shoal_format::wire::Room;
 
 use super::Need;
@@ -177,7 +178,12 @@ impl Budget {
         });
         let adding =
             Self { sizes: Sizes { free: self.sizes.free + self.reserve() / 8, ..self.sizes }, host, ..*self };
-        Room { adding: share(adding.spare(Need::Log)), deleting: share(self.spare(self.need_of_deleting())) }
+        Room {
+            adding: share(adding.spare(Need::Log)),
+            deleting: share(self.spare(self.need_of_deleting())),
+            // That is a few bytes, once for a file. Deleting must keep a part of its share even after very many.
+            allows_longer_times: Since(self.spare(Need::Deleting) > self.reserve() / 8),
+        }
     }
 }
 
