@@ -1,12 +1,16 @@
-# U8: programs write to the bare directory after a waiting mount is stopped (open)
+# U8: programs wrote to the bare directory of a waiting mount
 
-**How it shows.** A review of the packaging suspected it. We stopped the only server, started `shoal mount --wait`, and ended that by `SIGTERM`. A file that was then written and synced there landed on the bare directory.
-We didn't run systemd. That it does the same after 90 s is its documented default, and the guide's line for fstab sets no other.
+**How it showed.** A review of the packaging suspected it. We stopped the only server, started `shoal mount --wait`, and ended that by `SIGTERM`. A file that was then written and synced there landed on the bare directory.
+We didn't run systemd. That it does the same after 90 s is its documented default.
 
-**Cause.** Nothing covers the directory until the node has joined.
+**Cause.** Nothing covered the directory until the node had joined.
 
-**Fix.** None was tried. The node could cover the directory before it waits, as a dead mount does. `x-systemd.mount-timeout=infinity` would only narrow it.
+**Fix.** The mount is put into the tree before the node joins, and served afterwards (`fuse/mount_point.rs`). Callers wait meanwhile. A node that is stopped or killed leaves it dead, and one that fails takes it away again.
+
+A seal would have needed another way for users and for network file systems. A dead mount as the cover would fail scripts that wait for the mount to be listed, and then use it.
+
+**Cost.** `df` waits for a mount that is waiting, as it does in an outage. It can be killed.
 
 **Not tried.** The units set no `TimeoutStopSec`, so by reading systemd kills a stopping node after 90 s of an outage, with its unsynced changes.
 
-**Test.** The trial `writes-beneath-a-waiting-mount` is expected to fail.
+**Test.** The trial `writes-beneath-a-waiting-mount`.

@@ -3,7 +3,7 @@
 //! A node that has lost changes, or its connection to the kernel, exits *without* unmounting. Programs then
 //! get errors, where on the bare directory their writes and syncs would succeed and mean nothing. For the same
 //! reason a dead mount is cleared only at the moment when the new one can take its place, and a node that a signal
-//! stops seals the directory before it unmounts.
+//! stops seals the directory before it unmounts, or else leaves its mount dead.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use shoal_cluster::state_dir;
 use shoal_env::Threads;
-use shoal_fuse::{Options, Restrictions};
+use shoal_fuse::{MountPoint, Options, Restrictions};
 use shoal_node::Node;
 
 use crate::Exit;
@@ -149,6 +149,8 @@ impl Mount {
         warden.arg0("shoal").arg("warden").args(config.keys.as_ref().map(std::path::absolute).transpose()?);
 
         let mut daemon = Daemon::start("mount", &self.daemon)?;
+        let point =
+            MountPoint::cover(&self.at, restrictions).with_context(|| format!("can't mount on {at}"))?;
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
             let join = async || {
@@ -157,14 +159,17 @@ impl Mount {
             let Some((node, noting)) =
                 daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
             else {
+                point.leave_dead();
                 return Ok(());
             };
-            let timeline =
-                daemon.unless_stopped(node.timeline()).await.unwrap_or(Err(shoal_node::Error::Interrupted));
+            let Some(timeline) = daemon.unless_stopped(node.timeline()).await else {
+                point.leave_dead();
+                return Ok(());
+            };
             let options =
                 timeline.map(|timeline| Options { timeline, ..options }).map_err(std::io::Error::other);
             let mount = match options
-                .and_then(|options| shoal_fuse::Mount::new(node.clone(), &self.at, options, warden))
+                .and_then(|options| shoal_fuse::Mount::new(node.clone(), point, options, warden))
             {
                 Ok(mount) => mount,
                 Err(error) => {

@@ -46,7 +46,10 @@ impl Placed {
     pub fn guard(self, at: &Path) -> io::Result<()> {
         if self.by_fusermount {
             // The next node may start before this one has ended.
-            fusermount::check_sealed(at).map(|()| claims::give_up())
+            claims::give_up();
+            Err(io::Error::other(
+                "only a mode would keep its owner out, and programs such as rsync change that",
+            ))
         } else if self.covered.is_some() {
             Ok(())
         } else {

@@ -3,7 +3,9 @@
 //! That can't mount on a dead mount, nor on a directory that its user may not write. Yet nothing must land on the
 //! bare directory while a dead mount is replaced. So the directory is *sealed*, by taking away its owner's
 //! rights, as soon as it is covered. The next mount is made on a new directory beside it, which is then renamed into its place.
+//! Its owner can lift such a seal, so a node never uncovers the directory if it can help that.
 
+use std::ffi::{CStr, CString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
@@ -15,13 +17,15 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use nix::unistd::{ForkResult, Pid, fork, geteuid};
+use rustix::fs::{Mode, RenameFlags, renameat_with};
 use rustix::io::{Errno, FdFlags};
-use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount_change};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::attach::{ensure_empty, force_unmount, identify, is_dead};
 use crate::claims;
+use crate::entrance::ONLY_PATH;
 use crate::options::Restrictions;
 
 /// The source that a mount shows if the directory beneath it can't be replaced, and so isn't sealed.
@@ -37,17 +41,13 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
             ))
         };
         let beside = check_sealed(at).and_then(|()| Beside::new(at)).map_err(refusal)?;
-        // This one only shows that it can be done. It would still have the dead mount.
-        Renamer::start(&beside.0, at).map_err(refusal)?;
         let dead = identify(at)?.device.1;
-        while is_dead(at) {
-            force_unmount(at)?;
+        if let Ok(renamer) = Renamer::start(&beside.0, at, RenameFlags::EXCHANGE) {
+            return beside.mount_and_exchange(renamer, dead, restrictions).map_err(refusal);
         }
-        // Another `shoal mount` may have been quicker, and this would seal the top of the volume.
-        if !may_seal(at) {
-            return Err(io::Error::other("what is there now can't be replaced"));
-        }
-        set_sealed(at, true)?;
+        // This one only shows that it can be done. It would still have the dead mount.
+        Renamer::start(&beside.0, at, RenameFlags::empty()).map_err(refusal)?;
+        uncover(at)?;
         return beside.mount_and_rename(at, Some(dead), restrictions).map_err(advise_unsealing);
     }
     // Programs may still be trying a sealed one. If another node claims it, it is only bare in our namespace.
@@ -56,6 +56,26 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
         return moved.map_err(advise_unsealing);
     }
     mount_and_seal(at, restrictions)
+}
+
+/// Takes dead mounts off a directory, which is left sealed.
+fn uncover(dir: &Path) -> io::Result<()> {
+    while is_dead(dir) {
+        force_unmount(dir)?;
+    }
+    // Another `shoal mount` may have been quicker, and this would seal the top of the volume.
+    if !may_seal(dir) {
+        return Err(io::Error::other("what is there now can't be replaced"));
+    }
+    set_sealed(dir, true)
+}
+
+/// `dead` is the number of the connection whose mount was there.
+fn ensure_unclaimed(bare: &Path, dead: Option<u32>) -> io::Result<()> {
+    if claims::is_claimed(&open_sealed(bare)?, dead)? {
+        return Err(io::Error::other("another node has a mount on this directory"));
+    }
+    Ok(())
 }
 
 fn advise_unsealing(why: io::Error) -> io::Error {
@@ -94,7 +114,7 @@ fn open_sealed(dir: &Path) -> io::Result<File> {
 }
 
 /// For the directory beneath the mount at `at`.
-pub fn check_sealed(at: &Path) -> io::Result<()> {
+fn check_sealed(at: &Path) -> io::Result<()> {
     let (major, minor) = identify(at)?.device;
     let (device, source) = (format!(" {major}:{minor} "), format!(" - fuse.shoal {UNSEALED} "));
     let table = fs::read("/proc/self/mountinfo")?;
@@ -177,18 +197,33 @@ impl Beside {
         fs::create_dir(&path).map(|()| Self(path)).map_err(failure)
     }
 
-    /// `dead` is the number of the connection whose mount was there.
+    /// Mounts move with their directories, so the place is never bare. The dead one is taken away under our name.
+    fn mount_and_exchange(
+        self,
+        mut renamer: Renamer,
+        dead: u32,
+        restrictions: Restrictions,
+    ) -> io::Result<OwnedFd> {
+        let beneath = File::open(&self.0)?;
+        let connection = mount_and_seal(&self.0, restrictions)?;
+        let exchanged = renamer.rename().and_then(|()| {
+            uncover(&self.0)
+                .and_then(|()| ensure_unclaimed(&self.0, Some(dead)))
+                .and_then(|()| beneath.set_permissions(self.0.metadata()?.permissions()))
+                .inspect_err(|_| drop(renamer.rename()))
+        });
+        exchanged.inspect_err(|_| drop(unmount(&self.0))).map(|()| connection)
+    }
+
     fn mount_and_rename(
         self,
         at: &Path,
         dead: Option<u32>,
         restrictions: Restrictions,
     ) -> io::Result<OwnedFd> {
-        if claims::is_claimed(&open_sealed(at)?, dead)? {
-            return Err(io::Error::other("another node has a mount on this directory"));
-        }
+        ensure_unclaimed(at, dead)?;
         fs::set_permissions(&self.0, at.metadata()?.permissions())?;
-        let renamer = Renamer::start(&self.0, at)?;
+        let mut renamer = Renamer::start(&self.0, at, RenameFlags::empty())?;
         let connection = mount_and_seal(&self.0, restrictions)?;
         renamer.rename().inspect_err(|_| drop(unmount(&self.0))).map(|()| connection)
     }
@@ -208,8 +243,12 @@ struct Renamer {
 }
 
 impl Renamer {
-    fn start(from: &Path, to: &Path) -> io::Result<Self> {
-        let [from, to] = [from, to].map(|path| std::ffi::CString::new(path.as_os_str().as_encoded_bytes()));
+    /// Both are in one directory. For an exchange, `to` may have a mount already.
+    fn start(from: &Path, to: &Path, how: RenameFlags) -> io::Result<Self> {
+        let above = rustix::fs::open(from.parent().unwrap_or(from), ONLY_PATH, Mode::empty())?;
+        let spare = CString::new(from.as_os_str().as_encoded_bytes())?;
+        let [from, to] =
+            [from, to].map(|path| CString::new(path.file_name().unwrap_or_default().as_encoded_bytes()));
         let (from, to, (socket, mut theirs)) = (from?, to?, UnixStream::pair()?);
         // SAFETY: the child makes only system calls.
         let process = match unsafe { fork() }? {
@@ -218,11 +257,13 @@ impl Renamer {
             ForkResult::Child => unsafe {
                 drop(socket);
                 let code = |outcome: Result<(), Errno>| [outcome.err().map_or(0, Errno::raw_os_error) as u8];
-                let apart = unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS).and_then(|()| {
-                    mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
-                });
-                if theirs.write_all(&code(apart)).and_then(|()| theirs.read_exact(&mut [0])).is_ok() {
-                    let _ = theirs.write_all(&code(rustix::fs::rename(&*from, &*to)));
+                let mut outcome =
+                    unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS).and_then(|()| {
+                        mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+                        if how == RenameFlags::EXCHANGE { shed_mounts(&spare) } else { Ok(()) }
+                    });
+                while theirs.write_all(&code(outcome)).and_then(|()| theirs.read_exact(&mut [0])).is_ok() {
+                    outcome = renameat_with(&above, &*from, &above, &*to, how);
                 }
                 libc::_exit(0)
             },
@@ -232,7 +273,7 @@ impl Renamer {
         renamer.outcome("no user namespace can be made").map(|()| renamer)
     }
 
-    fn rename(mut self) -> io::Result<()> {
+    fn rename(&mut self) -> io::Result<()> {
         self.socket.write_all(&[0])?;
         self.outcome("no other directory can take its place")
     }
@@ -243,6 +284,14 @@ impl Renamer {
         let error = io::Error::from_raw_os_error(code[0].into());
         if code == [0] { Ok(()) } else { Err(io::Error::other(format!("{failure}: {error}"))) }
     }
+}
+
+/// Leaves our mount namespace with only an empty root. Mounts that it has inherited can't be taken away singly.
+fn shed_mounts(spare: &CStr) -> Result<(), Errno> {
+    rustix::mount::mount(c"none", spare, c"tmpfs", MountFlags::empty(), c"")?;
+    rustix::process::chdir(spare)?;
+    rustix::process::pivot_root(c".", c".")?;
+    rustix::mount::unmount(c".", UnmountFlags::DETACH)
 }
 
 impl Drop for Renamer {

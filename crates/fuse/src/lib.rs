@@ -43,6 +43,7 @@ mod losses;
 mod marks;
 mod measuring;
 mod memo;
+mod mount_point;
 mod mount_table;
 mod mounted;
 mod moves;
@@ -102,6 +103,7 @@ pub use crate::control::{
     retag, search, stage, stage_file, status,
 };
 use crate::linger::Linger;
+pub use crate::mount_point::MountPoint;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 pub use crate::mounted::nfs::is_for_nfs;
@@ -152,9 +154,14 @@ pub struct Mount {
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
     /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
-    pub fn new(node: Node, at: &Path, options: Options, mut program: Command) -> io::Result<Mount> {
+    pub fn new(
+        node: Node,
+        mut point: MountPoint,
+        options: Options,
+        mut program: Command,
+    ) -> io::Result<Mount> {
         generation::settle(options.timeline, &mut program);
-        let at = resolve(at)?;
+        let at = point.at.clone();
         if probe::can_sendfile_give_zeros() {
             warn!(
                 "on this kernel `sendfile` and `splice` can give zeros at the end of a file that is being changed; use one with \"fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO\", such as Linux 6.12.124"
@@ -172,7 +179,7 @@ impl Mount {
             (Revoker::new(node.env(), &at, open_files.clone())?, Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
         let rings = Rings::new(node.clone(), revoker.clone());
-        let (connection, placed) = attach::attach(&at, options.restrictions)?;
+        let (connection, placed, identity) = point.attach()?;
         let terms = Terms::new(options, placed.on_block_device);
         let mounted =
             Mounted::new(node.clone(), revoker.clone(), warden.clone(), linger.clone(), rings.clone(), terms);
@@ -183,7 +190,7 @@ impl Mount {
         linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
 
-        let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
+        let (ending, ended) = oneshot::channel();
         revoker.entrance.device.get_or_init(|| identity.device);
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {

@@ -83,7 +83,7 @@ fn a_users_dead_mount_is_replaced_safely_or_left_alone() {
         mkdir -m 750 own
         stop KILL $(start own)
         node=$(start own --ro); findmnt -no VFS-OPTIONS own | cut -d, -f1; ls own
-        stop TERM $node; stat -c %a own
+        stop TERM $node; chmod u+rwx own 2>&1 | grep -c 'not connected'
         node=$(start own); fusermount3 -u own; stop 0 $node || true
         stat -c %a own; ls -A | grep -c shoal- || true
         for at in closed/own roots; do
@@ -92,10 +92,10 @@ fn a_users_dead_mount_is_replaced_safely_or_left_alone() {
             touch $at/file 2>&1 | grep -c 'not connected'
             fusermount3 -uz $at; chmod -f u+rwx $at || true; stop TERM $(start $at)
             ! touch $at/file 2> /dev/null || echo landed
-            start $at 2>&1 | grep -c \"can't be replaced safely\"
-        done; fusermount3 -uz roots";
+            start $at 2>&1 | grep -c \"can't be replaced safely\"; fusermount3 -uz $at
+        done";
     let ready = "mkdir -p closed/own; chown 65534 closed/own; mkdir -m 777 roots";
-    assert_eq!(as_user(ready, script), "ro\n50\n750\n0\n1\n1\n1\n1\n1\n1\n");
+    assert_eq!(as_user(ready, script), "ro\n1\n750\n0\n1\n1\n1\n1\n1\n1\n");
 }
 
 #[test]
