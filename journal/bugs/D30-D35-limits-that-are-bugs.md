@@ -9,7 +9,7 @@ The manual called these limits. Each now has a trial that is expected to fail. N
 | D32 | `long-appends-interleave` | Two nodes' appends of 32 MiB are mixed | None is known. FUSE sends a long write in pieces, and doesn't mark the last |
 | D33 | `lease-ignores-another-node` | A write lease is granted on a file that another node has open | None is known. FUSE passes on neither leases nor watches |
 | D34 | `allocated-room-is-taken` | A write after `posix_fallocate` gets `ENOSPC` | A ledger of reserved space would cover the first write. Every overwrite needs new sectors |
-| D35 | `description-locks-get-a-false-deadlock` | A description lock gets `EDEADLK`, where ext4 waits | The request doesn't say which kind of lock it is. The node could read the call of a program that it can see |
+| D35 | `unseen-description-locks-get-a-false-deadlock` | A description lock gets `EDEADLK`, where ext4 waits | The request doesn't say which kind of lock it is. It [has been mended](D35-description-locks-and-deadlock.md) for a program that the node can see |
 
 ## D30's last second
 

@@ -1,11 +1,14 @@
-# F121: a failed read loses a notice
-
-This is open, and no fix has been tried.
+# F121: a failed read lost a notice
 
 **How it showed.** An independent record under faults found it. Eight seconds after read errors had ended, a kernel still had an old path, size and owner.
 
-**Cause, from reading.** A notice is answered though its look failed, and nothing looks again (`node/locks/notices.rs`).
+**Cause.** A notice was answered though its look had failed, and nothing looked again.
 
-**What is left to try.** Keep such files in a list, and look again until it works.
+**Fix.** A look is made again for as long as any read of items fails beside it (`node/locks/notices.rs`). The node counts those itself, since a look is many requests, whose errors the kernel doesn't all pass on. The looks after a new connection are covered too.
 
-**Tests.** `failed-read-loses-a-notice`.
+The notice's answer waits for that, for a lease at most. A fault that lasts longer leaves the kernel behind until it ends, and for a sixteenth of its length more.
+The node can't tell its kernel what it can't read. So the only other choice is a `rename` that has been made, and hangs for as long as some other machine can't read.
+
+**Tests.** `failed-read-loses-a-notice`. `notice-while-reads-still-fail` is expected to fail.
+
+**Cost.** While a node's reads fail, each such change that it must hear of takes a lease.

@@ -9,7 +9,9 @@ We first looked for SIGKILL alone, since Linux turns other fatal signals into th
 
 **What is covered.** Following a path, attributes, listings, reads, `statfs`, `fsync` and `fdatasync`. Once the lease has ended, every call by path waits at its first step, and so can be killed.
 
-**What isn't.** A change that the node has already been sent, such as a `write`. Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
+A `write` is one transaction, which is dropped if it has yet to run (`kill-a-writer-during-an-outage`).
+
+**What isn't.** Any other change that the node has already been sent (`kill-a-truncation-during-an-outage`). Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
 Nor are `open` once its path has been followed, `syncfs`, page faults, and callers that the mount can't see. `df` still waits, since it asks for the root's attributes, but it can be killed.
 
 **Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`.

@@ -11,10 +11,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
+use crate::pool::Pool;
 use crate::{Instant, RealHost};
 
 /// An answer that took longer than this is kept,
@@ -41,14 +42,14 @@ impl Names {
     }
 
     /// The addresses of `HOST:PORT`.
-    pub async fn look_up(&self, runtime: &Handle, name: &str) -> io::Result<Vec<SocketAddr>> {
+    pub async fn look_up(&self, pool: &Pool, name: &str) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = name.parse() {
             return Ok(vec![address]);
         }
         let answer = {
             let (mut lookups, now) = (self.0.lock(), RealHost::now());
             lookups.retain(|_, lookup| lookup.is_good(now));
-            lookups.entry(name.into()).or_insert_with(|| Lookup::start(runtime, name.into())).answer.clone()
+            lookups.entry(name.into()).or_insert_with(|| Lookup::start(pool, name.into())).answer.clone()
         };
         answer.await.map_err(|error| io::Error::new(error.kind(), error.to_string()))
     }
@@ -59,17 +60,18 @@ impl Lookup {
         self.good_until.get().is_none_or(|end| now < *end)
     }
 
-    fn start(runtime: &Handle, name: String) -> Self {
+    fn start(pool: &Pool, name: String) -> Self {
         let good_until = Arc::new(OnceLock::new());
-        let ending = good_until.clone();
-        let looking = runtime.spawn_blocking(move || {
+        let (ending, (tell, looking)) = (good_until.clone(), oneshot::channel());
+        pool.spawn(Box::new(move || {
             let began = RealHost::now();
             let answer = name.to_socket_addrs().map(Vec::from_iter);
             let now = RealHost::now();
             let _ = ending.set(if answer.is_ok() && now - began > SLOW { now + KEPT } else { began });
-            answer
-        });
-        let answer = async { looking.await.unwrap_or_else(|error| Err(error.into())).map_err(Arc::new) };
+            let _ = tell.send(answer);
+        }));
+        let answer =
+            async { looking.await.unwrap_or_else(|error| Err(io::Error::other(error))).map_err(Arc::new) };
         Self { answer: answer.boxed().shared(), good_until }
     }
 }

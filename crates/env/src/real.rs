@@ -11,7 +11,9 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use shoal_format::Timestamp;
 use shoal_format::machine_keys::KeyId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -69,8 +71,7 @@ pub struct RealHost {
     first_transfer: usize,
     bulk: Background,
     blocking: Pool,
-    /// Started when they are first needed.
-    queries: [std::sync::OnceLock<Option<Background>>; 2],
+    queries: [OnDemand; 2],
     keys: Option<Keys>,
     revocations: Arc<Revocations>,
     names: Names,
@@ -105,6 +106,26 @@ impl Drop for Background {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+/// A thread for queries, which starts when it is first needed and ends with the sender. A runtime that starts its
+/// own threads would panic at the limit on processes.
+#[derive(Default)]
+struct OnDemand(Mutex<Option<(Handle, oneshot::Sender<()>)>>);
+
+impl OnDemand {
+    fn handle(&self) -> io::Result<Handle> {
+        let started = &mut *self.0.lock();
+        if let Some((handle, _)) = started {
+            return Ok(handle.clone());
+        }
+        let (runtime, (running, stopped)) = (Builder::new_current_thread().build()?, oneshot::channel());
+        let handle = runtime.handle().clone();
+        let runtime = Background(Some(runtime), handle.clone());
+        let work = move || runtime.0.as_ref().map(|runtime| runtime.block_on(stopped));
+        std::thread::Builder::new().name("query".into()).spawn(work)?;
+        Ok(started.insert((handle, running)).0.clone())
     }
 }
 
@@ -234,9 +255,7 @@ impl Host for RealHost {
             }
             Lane::Bulk => self.bulk.1.spawn(task),
             Lane::Query { is_long } => {
-                let start = || Background::new(&mut Builder::new_multi_thread(), "query", 1, 0, 0).ok();
-                let thread = self.queries[usize::from(is_long)].get_or_init(start);
-                thread.as_ref().unwrap_or(&self.bulk).1.spawn(task)
+                self.queries[usize::from(is_long)].handle().as_ref().unwrap_or(&self.bulk.1).spawn(task)
             }
         };
     }
@@ -246,7 +265,7 @@ impl Host for RealHost {
     }
 
     async fn look_up(&self, address: &str) -> io::Result<()> {
-        self.names.look_up(self.here(), address).await.map(drop)
+        self.names.look_up(&self.blocking, address).await.map(drop)
     }
 
     fn are_lookups_slow(&self) -> bool {
@@ -254,7 +273,7 @@ impl Host for RealHost {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Stream> {
-        let addresses = self.names.look_up(self.here(), address).await?;
+        let addresses = self.names.look_up(&self.blocking, address).await?;
         let socket = self.on_runtime(async move { TcpStream::connect(&addresses[..]).await }).await?;
         // Dialling a dead port on this machine often enough ends in being given that very port, and
         // so in talking to ourselves. That would keep its owner from coming back.

@@ -144,6 +144,11 @@ pub fn lock_range(thread: u32) -> Option<LockRange> {
     Some(LockRange { whence: whence.try_get_i16_ne().ok()?.into(), start: offset()?, len: offset()? })
 }
 
+/// Whether it is seen to wait for an open file description's lock.
+pub fn waits_as_description(thread: u32) -> bool {
+    matches!(own_call_of(thread), Some((libc::SYS_fcntl, [_, command, ..])) if command as i32 == libc::F_OFD_SETLKW)
+}
+
 /// The mode that a call gives for a new file, if it is seen to be one that makes files.
 pub fn mode_to_make(thread: u32) -> Option<u16> {
     match own_call_of(thread)? {

@@ -13,9 +13,11 @@ use parking_lot::Mutex;
 use shoal_env::{Env, Instant, Signal};
 use shoal_format::Ino;
 
-use crate::callers;
+use crate::{callers, outside};
 
 pub const LONGEST: Duration = Duration::from_secs(1);
+/// As a renamer: our own lookups, which follow another node's rename (`mounted/submounts.rs`).
+pub const OURSELVES: u32 = u32::MAX;
 
 #[derive(Default)]
 pub struct Gates {
@@ -94,7 +96,12 @@ impl Gates {
         let gate = {
             let tables = &mut *self.tables.lock();
             match tables.closed.get(&dir).copied() {
-                Some(gate) if env.now() < gate.until => gate,
+                Some(gate)
+                    if env.now() < gate.until
+                        && !(gate.renamer == OURSELVES && outside::is_calling(thread)) =>
+                {
+                    gate
+                }
                 _ => return Some(self.enter(tables, dir, None)),
             }
         };

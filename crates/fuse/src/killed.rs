@@ -3,7 +3,7 @@
 //! Once we have read a request, its caller can't die before the answer. `INTERRUPT` doesn't say whether a signal is fatal,
 //! and isn't sent again for one that is. So while a request waits long, we look at its caller's pending signals.
 //!
-//! This is only for requests that change no file. A change that is answered early could be made after those of the program's successor.
+//! This is only for requests that change no file, and for a transaction that has yet to run. A change that is answered early could be made after those of the program's successor.
 
 use std::pin::pin;
 use std::time::Duration;

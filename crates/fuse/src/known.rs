@@ -131,6 +131,11 @@ impl Known {
         self.0.lock().files.get(&ino)?.place.clone()
     }
 
+    /// The inverse of that.
+    pub fn directory_at(&self, place: &Place) -> Option<Ino> {
+        self.0.lock().directories.get(place).copied()
+    }
+
     /// The directories whose names a thread may drop, now that it has `found` this at `place` (`droppers`).
     pub fn may_be_dropped(
         &self,

@@ -27,10 +27,12 @@ use shoal_node::{Error, Family, FileLock, LockOwner, Node, Result};
 
 use crate::background::Background;
 use crate::entrance::Entrance;
-use crate::outside;
 use crate::pages::Twins;
+use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_millis(5);
+/// Between the tries of a description that the leader won't queue, since its wait would close a circle.
+const IN_A_CIRCLE: Duration = Duration::from_millis(20);
 
 /// Resolves once the locks of a closed description have ended.
 type Ended = Shared<oneshot::Receiver<()>>;
@@ -168,7 +170,7 @@ impl Locks {
         lock: impl Future<Output = Result<FileLock>>,
         kind: LockType,
         (user, by): (u32, FileHandle),
-        wait: Option<RequestId>,
+        (thread, wait): (u32, Option<RequestId>),
     ) -> Result<()> {
         let settling = pin!(async {
             let lock = lock.await?;
@@ -193,8 +195,18 @@ impl Locks {
                 Either::Left((lock, _)) => lock?,
                 Either::Right(_) => return Err(Error::Interrupted),
             };
-            let owner = lock.owner;
-            node.lock(lock, user, interrupted.map(drop)).await.map(|()| (owner, number))
+            let interrupted = interrupted.map(drop).shared();
+            loop {
+                match node.lock(lock.clone(), user, interrupted.clone()).await {
+                    // Any thread that shares a description may free its locks, so Linux lets it wait.
+                    Err(Error::Deadlock)
+                        if self.env.blocking(move || callers::waits_as_description(thread)).await => {}
+                    taken => return taken.map(|()| (lock.owner, number)),
+                }
+                if self.env.timeout(IN_A_CIRCLE, interrupted.clone()).await.is_ok() {
+                    return Err(Error::Interrupted);
+                }
+            }
         };
         let taken = taking.await;
         wait.map(|RequestId(request)| self.waits.lock().remove(&request));

@@ -121,6 +121,11 @@ impl Revoker {
         self.notifier.lock().as_ref().map(|notifier| notifier.prune(&[INodeNo(moved.0)]));
     }
 
+    /// For a directory that our own kernel may have misplaced.
+    pub fn follow_own_move(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
+        OptionFuture::from(self.mounted.get().and_then(Weak::upgrade).map(|it| it.follow_move(ino))).map(drop)
+    }
+
     /// The kernel then also disregards the attributes that are on their way.
     pub fn drop_attributes(&self, ino: Ino) {
         self.notifier.lock().as_ref().map(|notifier| notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0));
@@ -284,7 +289,7 @@ impl OuterCache for Revoker {
 
     fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {
         let mounted = self.mounted.get().and_then(Weak::upgrade);
-        OptionFuture::from(mounted.map(|mounted| mounted.follow_move(ino))).map(drop).boxed()
+        OptionFuture::from(mounted.map(|mounted| mounted.follow_with_submounts(ino))).map(drop).boxed()
     }
 
     fn follow_all_moves(&self) -> BoxFuture<'static, ()> {

@@ -96,6 +96,10 @@ impl Drop for Ending<'_> {
 impl Core {
     /// On success the operation should run again, though the fill may have come to nothing.
     pub async fn fill(&self, fill: Fill) -> Result<()> {
+        self.read_items(fill).await.inspect_err(|_| self.with(|state| state.notices.failed_reads += 1))
+    }
+
+    async fn read_items(&self, fill: Fill) -> Result<()> {
         let _ending = Ending(self, fill.id);
         // If this fails, it may be for a later key's sake. A scan tells, and knows what to do about it.
         if !fill.points.is_empty()

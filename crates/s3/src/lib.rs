@@ -16,7 +16,7 @@ mod versions;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -47,7 +47,7 @@ const BAD_KEYS: [&str; 4] = ["InvalidAccessKeyId", "SignatureDoesNotMatch", "Exp
 /// An object that lasts for a moment, and holds its own name.
 const PROBE: &str = "shoal-versioning-probe";
 
-/// Apart from a node's own threads, whose lease must not wait for TLS. A node that never uses a bucket starts none.
+/// Apart from a node's own threads, whose lease must not wait for TLS. They start with it, since later it may be at its limit on processes.
 /// They belong to one node, since the child of a fork may start another.
 struct Threads(Option<Runtime>);
 
@@ -145,13 +145,13 @@ impl Description {
 pub struct S3 {
     file: PathBuf,
     connected: Arc<Mutex<Option<(Description, Clients)>>>,
-    threads: Arc<LazyLock<std::io::Result<Threads>>>,
+    threads: Arc<std::io::Result<Threads>>,
 }
 
 impl S3 {
     /// The file need not exist yet.
     pub fn described_in(file: PathBuf) -> Self {
-        Self { file, connected: Arc::default(), threads: Arc::new(LazyLock::new(Threads::start)) }
+        Self { file, connected: Arc::default(), threads: Arc::new(Threads::start()) }
     }
 
     fn client(&self) -> Result<Clients, String> {
@@ -177,7 +177,7 @@ impl S3 {
                 .map_err(|error| own.explain(error))
         };
         let (work, outcome) = requesting.remote_handle();
-        LazyLock::force(&self.threads)
+        (*self.threads)
             .as_ref()
             .map_err(|error| Unread::NoBucket(format!("can't start threads for S3: {error}")))?
             .spawn(work);

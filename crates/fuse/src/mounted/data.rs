@@ -186,7 +186,8 @@ impl Mounted {
         self.collect(from.0, from.1..from.1.saturating_add(len)).await;
         self.pins.settle(to.0, EVERYTHING).await;
         let writer = asker.actor(Vec::new()).as_writer(!self.keeps_privileges(asker, to.0));
-        let write = |copied, data| self.write_once(to.0, Place::At(to.1 + copied), data, writer);
+        let write =
+            |copied, data| self.write_once(asker.thread, to.0, Place::At(to.1 + copied), data, writer);
         let copied = self.node.copy_by(from.0, from.1, len, write).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;

@@ -344,7 +344,7 @@ impl Mounted {
         // The kernel's idea of where the file ends may be another node's append behind. If we found
         // that out only with the lock in hand, we might lose the lock while we asked the caller.
         let (is_elsewhere, may_be_end) = (node.is_end_elsewhere(ino), self.kept_sizes.may_be(ino, offset));
-        let write = |place| self.write_once(ino, place, data.clone(), writer);
+        let write = |place| self.write_once(asker.thread, ino, place, data.clone(), writer);
         let at_once = match (appends || may_be_end, is_elsewhere) {
             (false, _) => write(Place::At(offset)).await?,
             (true, false) => write(Place::Guessed(offset)).await?,

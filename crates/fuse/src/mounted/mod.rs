@@ -16,6 +16,7 @@ mod opens;
 mod replies;
 mod setting;
 mod staging;
+mod submounts;
 mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,6 +82,7 @@ pub struct Mounted {
     shares: Shares,
     known: Known,
     moves: Moves,
+    old_names: submounts::OldNames,
     droppers: Droppers,
     lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
@@ -139,6 +141,7 @@ impl Mounted {
             shares: Shares::default(),
             known,
             moves,
+            old_names: Default::default(),
             droppers: Droppers::default(),
             lent_names: Arc::default(),
             gates: Arc::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
+use shoal_node::{Actor, Attr, Entry, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
 use crate::gates::Closed;
@@ -102,7 +102,10 @@ impl Mounted {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
             b"." => self.node.find(dir).await,
             b".." => self.node.find(self.node.parent(dir).await?).await,
-            _ => self.retries.lookup(&self.node, thread, dir, name).await,
+            _ => match self.retries.lookup(&self.node, thread, dir, name).await {
+                Err(Error::NotFound) => Box::pin(self.find_by_old_name(thread, (dir, name.to_vec()))).await,
+                found => found,
+            },
         }
     }
 
@@ -352,7 +355,7 @@ impl Mounted {
         misplaced.sort_unstable();
         misplaced.dedup();
         for directory in misplaced.into_iter().filter(|ino| !is_ticket(*ino)) {
-            self.node.env().detach(Lane::Prompt, self.revoker.follow_move(directory));
+            self.node.env().detach(Lane::Prompt, self.revoker.follow_own_move(directory));
         }
         for directory in changed? {
             let _announcing = self.moves.begin(Work::Announcement(change));

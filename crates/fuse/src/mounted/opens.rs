@@ -23,7 +23,7 @@ const WRITES: u64 = 1 << 60;
 const RUNS: u64 = 1 << 59;
 /// In a handle: it writes, and we may not see its calls (`former_ends`).
 const MAY_HIDE: u64 = 1 << 58;
-/// In a handle: it only appends, and its opener has a limit on file sizes. The kernel enforces that by the size that it has.
+/// In a handle: it writes, and its opener has a limit on file sizes. The kernel enforces that by the size that it has.
 const LIMITED: u64 = 1 << 57;
 /// Among the flags of an `open` that the kernel makes in order to run a program.
 pub const FOR_RUNNING: i32 = 0x20;
@@ -39,6 +39,12 @@ pub fn writes(handle: FileHandle) -> bool {
 /// Whether the kernel needn't be told of the file's size for this handle's sake.
 pub(super) fn needs_no_size(handle: FileHandle) -> bool {
     has(handle, APPENDS) && !has(handle, READS | MAY_HIDE | LIMITED)
+}
+
+/// Whether its writes must wait while the file is endless (`appenders`). Any handle can append, by `RWF_APPEND` or after `fcntl`.
+/// Such a write is refused harmlessly, but not under a limit, where the kernel sends `SIGXFSZ` without asking us.
+fn is_held_back(handle: FileHandle) -> bool {
+    has(handle, APPENDS | LIMITED)
 }
 
 fn serial_of(handle: FileHandle) -> u64 {
@@ -70,20 +76,15 @@ impl Mounted {
             (SYNCS, flags & libc::O_DSYNC != 0),
             (APPENDS, flags & libc::O_APPEND != 0),
             (MAY_HIDE, former_ends::is_needed(thread, flags)),
-            (
-                LIMITED,
-                flags & libc::O_APPEND != 0
-                    && mode == libc::O_WRONLY
-                    && callers::size_limit(thread).is_some(),
-            ),
+            (LIMITED, mode != libc::O_RDONLY && callers::size_limit(thread).is_some()),
             (READS, mode != libc::O_WRONLY),
             (WRITES, mode != libc::O_RDONLY),
             (RUNS, flags & FOR_RUNNING != 0),
         ];
         let bits: u64 = bits.into_iter().filter_map(|(bit, is_set)| is_set.then_some(bit)).sum();
         let handle = FileHandle(self.next_handle() | bits);
-        let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
-        if appends {
+        let [reads, writes] = [READS, WRITES].map(|bit| has(handle, bit));
+        if is_held_back(handle) {
             self.revoker.open_files.add_appender(ino);
         }
         use_of(handle).inspect(|how| self.node.add_use(ino, *how));
@@ -101,7 +102,10 @@ impl Mounted {
             self.revoker.open_files.add_runners(ino, 1);
         }
         self.shares.add(uid, reads.then_some(ino), handle.0);
-        (handle, writes && self.kept_sizes.add_writer(ino) && (!appends || has(handle, MAY_HIDE)))
+        (
+            handle,
+            writes && self.kept_sizes.add_writer(ino) && (!has(handle, APPENDS) || has(handle, MAY_HIDE)),
+        )
     }
 
     /// For a read or a write. An opener that we could see may have handed its file to a thread that we can't, as to a loop device's.
@@ -145,7 +149,7 @@ impl Mounted {
             self.outwait_unguarded(ino).await;
         }
         self.node.follow(ino).await;
-        if has(handle, APPENDS) {
+        if is_held_back(handle) {
             self.revoker.open_files.note_appender(ino, asker.thread);
             self.outlast_lapse(asker, ino, Some(0)).await;
         }
@@ -217,8 +221,8 @@ impl Mounted {
 
     /// For a description's last `close`. True if it may still be mapped. Otherwise it is to be ended.
     pub fn close(&self, ino: Ino, handle: FileHandle) -> bool {
-        let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
-        if appends {
+        let [reads, writes] = [READS, WRITES].map(|bit| has(handle, bit));
+        if is_held_back(handle) {
             self.revoker.open_files.remove_appender(ino);
         }
         if needs_no_size(handle) {

@@ -254,12 +254,14 @@ impl Mounted {
     /// As [`shoal_node::Node::write_once`].
     pub async fn write_once<'a>(
         &'a self,
+        thread: u32,
         ino: Ino,
         place: Place,
         data: Bytes,
         writer: Writer,
     ) -> Result<Option<Written>> {
-        let (written, data) = (self.node.write_once(ino, place, data.clone(), writer).await, &data);
+        let writing = self.node.write_once(ino, place, data.clone(), writer);
+        let (written, data) = (crate::killed::unless_killed(self.node.env(), thread, writing).await, &data);
         let in_place = |it: Changing<'a>| async move { it.write(place, data, writer).await };
         self.or_in_place(written, (ino, Change::Write(data.len() as u64)), in_place).await
     }

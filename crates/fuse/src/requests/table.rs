@@ -315,7 +315,7 @@ impl Filesystem for Requests {
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let (requests, thread) = (self.clone().ahead_if(kind != LockType::Unlock), request.pid());
         answer!(requests, reply,
-            |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock, kind), kind, by, wait).await },
+            |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock, kind), kind, by, (thread, wait)).await },
             |()| reply.ok());
     }
 
@@ -325,8 +325,8 @@ impl Filesystem for Requests {
     ) {
         let lock = locks::lock(locks::flock_owner(file, by), pid, 0..=i64::MAX as u64, kind);
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
-        let requests = self.clone().ahead_if(kind != LockType::Unlock);
-        answer!(requests, reply, |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, async { Ok(lock) }, kind, by, wait).await },
+        let (requests, thread) = (self.clone().ahead_if(kind != LockType::Unlock), request.pid());
+        answer!(requests, reply, |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, async { Ok(lock) }, kind, by, (thread, wait)).await },
             |()| reply.ok());
     }
 

@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, OptionFuture};
 use shoal_env::Lane;
 use shoal_format::Ino;
@@ -40,9 +41,13 @@ impl Topic {
 
 type Subject = (Ino, Topic);
 
-/// For each subject that the kernel is being told of, the notices that came too late for that, and share the next turn.
 #[derive(Default)]
-pub struct Notices(BTreeMap<Subject, Vec<(Ticket, Notice)>>);
+pub struct Notices {
+    /// For each subject that the kernel is being told of, the notices that came too late for that, and share the next turn.
+    waiting: BTreeMap<Subject, Vec<(Ticket, Notice)>>,
+    /// Reads of items that have failed, for whatever operation. A look goes through the kernel, which doesn't pass their errors on.
+    pub failed_reads: u64,
+}
 
 impl State {
     pub fn take_notice(&mut self, ticket: Ticket, notice: Notice) {
@@ -71,7 +76,7 @@ impl State {
             return self.note(ticket, false);
         }
         let subject = (ticket.ino, Topic::of(&notice));
-        match self.notices.0.entry(subject) {
+        match self.notices.waiting.entry(subject) {
             Entry::Occupied(mut waiting) => waiting.get_mut().push((ticket, notice)),
             Entry::Vacant(waiting) => {
                 waiting.insert(Vec::new());
@@ -93,17 +98,18 @@ impl State {
                 let taking = self.begin_taking(&[ino]);
                 take_size(self.core.clone(), ino, size).map(move |()| drop(taking)).boxed()
             }
-            None if topic == Topic::Shorter => self.take_shorter(ino).boxed(),
-            None if topic == Topic::Owner => self.look_again(ino).map(drop).boxed(),
-            None => OptionFuture::from(self.promises.cache().map(|cache| cache.follow_move(ino)))
-                .map(drop)
-                .boxed(),
+            None => self.look_until_read(move |state| match topic {
+                Topic::Shorter => Some(state.take_shorter(ino).boxed()),
+                Topic::Owner => Some(state.look_again(ino).map(drop).boxed()),
+                _ => state.promises.cache().map(|cache| cache.follow_move(ino)),
+            }),
         };
         let answer = move |state: &mut State| {
             notices.into_iter().for_each(|(ticket, _)| state.note(ticket, true));
-            match state.notices.0.get_mut(&subject).map(std::mem::take).filter(|next| !next.is_empty()) {
+            match state.notices.waiting.get_mut(&subject).map(std::mem::take).filter(|next| !next.is_empty())
+            {
                 Some(next) => state.heed(subject, next),
-                None => _ = state.notices.0.remove(&subject),
+                None => _ = state.notices.waiting.remove(&subject),
             }
         };
         let core = self.core.clone();
@@ -113,6 +119,39 @@ impl State {
                 core.with(answer)
             }
         });
+    }
+
+    /// Makes a look, and makes it again for as long as reads fail beside it. After a lease that goes on in the background,
+    /// so a node that can't read holds others up no longer than one that is paused.
+    fn look_until_read(
+        &self,
+        look: impl Fn(&State) -> Option<BoxFuture<'static, ()>> + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
+        let (env, core, lease) = (self.env.clone(), self.core.clone(), self.lease());
+        let (first, mut failures) = (look(self), self.notices.failed_reads);
+        async move {
+            OptionFuture::from(first).await;
+            let counter = core.clone();
+            let mut has_failed = move || {
+                let count = counter.upgrade().map(|core| core.with(|state| state.notices.failed_reads));
+                count.is_some_and(|count| std::mem::replace(&mut failures, count) != count)
+            };
+            if !has_failed() {
+                return;
+            }
+            let (clock, began, (looking, ended)) = (env.clone(), env.now(), oneshot::channel::<()>());
+            env.detach(Lane::Prompt, async move {
+                loop {
+                    clock.sleep(LONG_LOOK.max((clock.now() - began) / 16)).await;
+                    OptionFuture::from(core.upgrade().and_then(|core| core.with(|state| look(state)))).await;
+                    if !has_failed() {
+                        return drop(looking);
+                    }
+                }
+            });
+            let _ = env.timeout(lease, ended).await;
+        }
+        .boxed()
     }
 
     /// A look can wait for a page, whose read waits for the size that a truncation of our own will bring. That one waits
@@ -184,11 +223,14 @@ impl State {
     /// For a new connection, when notices may have been lost with the last.
     pub fn look_at_all_again(&mut self) {
         self.programs.note_gap();
-        if let Some(cache) = self.promises.cache() {
-            let inos = self.promises.inodes();
-            self.env.detach(Lane::Prompt, cache.follow_all_moves());
-            let (settling, looking) = (cache.settle(inos.clone()), cache.refresh(inos));
-            self.env.detach(Lane::Prompt, settling.then(|()| looking).map(drop));
+        if self.promises.cache().is_some() {
+            let following = self.look_until_read(|state| Some(state.promises.cache()?.follow_all_moves()));
+            let looking = self.look_until_read(|state| {
+                let (cache, inos) = (state.promises.cache()?, state.promises.inodes());
+                let (settling, looking) = (cache.settle(inos.clone()), cache.refresh(inos));
+                Some(settling.then(|()| looking).map(drop).boxed())
+            });
+            [following, looking].into_iter().for_each(|work| self.env.detach(Lane::Prompt, work));
         }
     }
 }

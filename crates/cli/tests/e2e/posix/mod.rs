@@ -151,6 +151,7 @@ scenarios! {
         a_program_stays_busy_whatever_becomes_of_its_mode: "--nodes 2 --servers 1",
     }
     races {
+        a_rename_can_come_between_the_path_of_a_chmod_and_its_change: "--nodes 2 --servers 1",
         the_first_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
         the_second_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
         the_third_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",

@@ -139,8 +139,8 @@ def entered(top):
     os.close(file), os.close(EMPTY[0]), os.chdir("/")
 
 
-def outcome(name, file, wait=lambda: None):
-    uid, change = CHANGES[name]
+def outcome(name, file, wait=lambda: None, changes=CHANGES):
+    uid, change = changes[name]
     with user(uid):
         wait()
         try:
@@ -149,13 +149,27 @@ def outcome(name, file, wait=lambda: None):
             return errno.errorcode[error.errno]
 
 
-def one_after_the_other(pair):
-    for order in [0, 1], [1, 0]:
+def one_after_the_other(pair, orders=([0, 1], [1, 0]), changes=CHANGES):
+    for order in orders:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as local:
             prepare(top := f"{local}/top")
             with entered(top) as file:
-                outcomes = {side: outcome(pair[side], file) for side in order}
+                outcomes = {side: outcome(pair[side], file, changes=changes) for side in order}
             yield [outcomes[0], outcomes[1]], contents(top)
+
+
+# On any file system, `chmod` holds no lock between following its path and making its change. So the rename can come in between.
+STRADDLING = ("close what is moved", "move a directory")
+
+
+def with_the_rename_in_between():
+    path_followed = {STRADDLING[0]: (0, lambda _: os.chmod(f"/proc/self/fd/{EMPTY[0]}", 0o555))}
+    return next(one_after_the_other(STRADDLING, [[1, 0]], CHANGES | path_followed))
+
+
+def was_closed_last(top):
+    """A rename gives the directory and its new parent one time, so only a later `chmod` makes them differ."""
+    return os.stat(f"{top}/open/moved").st_ctime_ns > os.stat(f"{top}/open").st_ctime_ns
 
 
 def race(quarter):
@@ -176,9 +190,10 @@ def race(quarter):
             results.append((result, contents(top)))
         return results
 
-    def wrong(pair, first, second):
+    def wrong(number, pair, first, second):
         found = [first[0], second[0]], first[1]
-        if first[1] != second[1] or found not in allowed[pair]:
+        straddles = pair == STRADDLING and found == with_the_rename_in_between() and was_closed_last(f"{M[0]}/{number}")
+        if first[1] != second[1] or found not in allowed[pair] and not straddles:
             return f"{pair}: {found}\n  on the other node: {second[1]}\n  allowed: {allowed[pair]}"
 
     os.umask(0), prepare(f"{M[0]}/bulk")
@@ -189,8 +204,23 @@ def race(quarter):
     # Where the order makes no difference, once will do.
     pairs = [pair for pair, ends in allowed.items() for _ in range(1 if ends[0] == ends[1] else ROUNDS)]
     together = multiprocessing.get_context("fork").Barrier(2, timeout=100)
-    wrongs = list(filter(None, map(wrong, pairs, *on_every_node(run))))
+    wrongs = list(filter(None, map(wrong, itertools.count(), pairs, *on_every_node(run))))
     assert not wrongs, f"{len(wrongs)} of {len(pairs)}: {[it.split(':')[0] for it in wrongs]}\n" + "\n".join(wrongs[:8])
+
+
+def a_rename_can_come_between_the_path_of_a_chmod_and_its_change():
+    os.umask(0), prepare(f"{M[0]}/top")
+    held = os.open(f"{M[0]}/top/shared/empty", os.O_PATH)
+    with entered(f"{M[1]}/top") as file:
+        same(outcome(STRADDLING[1], file), None)
+    assert not was_closed_last(f"{M[0]}/top")
+    os.chmod(f"/proc/self/fd/{held}", 0o555)
+    assert was_closed_last(f"{M[0]}/top")
+    same(([None, None], contents(f"{M[0]}/top")), with_the_rename_in_between())
+    # The other order must not pass for that one. Only root may make it.
+    prepare(f"{M[0]}/other"), os.chmod(f"{M[0]}/other/shared/empty", 0o555)
+    os.rename(f"{M[1]}/other/shared/empty", f"{M[1]}/other/open/moved")
+    assert not was_closed_last(f"{M[0]}/other")
 
 
 def the_first_quarter_of_all_pairs_of_changes():
