@@ -60,6 +60,8 @@ struct File {
     created: Vec<(FileHandle, u64)>,
     /// Those that are being forced on the kernel. They may land after anything that would strike them off.
     coming: Vec<u64>,
+    /// The greatest that has been forced on it since attributes were last about to be set.
+    forced: u64,
     /// A long write comes in pieces, and the kernel raises the size only after the last. This may be yet to come.
     last_end: u64,
     /// Handles that can write, and how many there have ever been.
@@ -179,12 +181,21 @@ impl KeptSizes {
         self.change(ino, |file| {
             file.sizes.add((size, size));
             file.coming.push(size);
+            file.forced = file.forced.max(size);
         });
         self.with_sure(ino, |sure| sure.expect(size));
         Coming(self, ino, size)
     }
 
-    /// The same, in the answer to a `CREATE` that may have found the file there.
+    pub fn begin_setting(&self, ino: Ino) {
+        self.change(ino, |file| file.forced = 0);
+    }
+
+    pub fn forced(&self, ino: Ino) -> u64 {
+        self.0.lock().get(&ino).map_or(0, |file| file.forced)
+    }
+
+    /// An offer in the answer to a `CREATE` that may have found the file there.
     pub fn offer_until_used(&self, ino: Ino, size: u64, handle: FileHandle) {
         self.0.lock().entry(ino).or_default().created.push((handle, size));
     }

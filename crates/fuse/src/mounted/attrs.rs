@@ -144,6 +144,7 @@ impl Mounted {
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let actor = &self.actor(asker, [ino]);
         let setting = |node: Node| async move { node.set_attr_as(actor, ino, set).await };
+        self.kept_sizes.begin_setting(ino);
         let attr = self.resize_by(ino, set.size, setting).await?;
         if is_resized {
             // With a reader that is left to `keep_size`, which lets reads of pages through meanwhile.
@@ -158,8 +159,8 @@ impl Mounted {
         // The kernel takes in the size that we give it, whatever it has heard meanwhile.
         match (has_waited, is_resized) {
             (false, _) => Ok(attr),
-            (true, false) => node.glance(ino).await,
-            (true, true) => node.glance_for_truncation(ino).await,
+            (true, false) => self.or_as_changed(node.glance(ino).await, &attr),
+            (true, true) => self.or_as_changed(node.glance_for_truncation(ino).await, &attr),
         }
     }
 

@@ -246,10 +246,13 @@ impl Mounted {
     async fn raise_before_answering(&self, ino: Ino, end: u64) -> Result<()> {
         if self.revoker.open_files.has_readers(ino) {
             // This drops the old last page too.
-            self.node.glance(ino).await?;
-        } else {
-            self.revoker.push_size(ino, end).await;
+            match self.node.glance(ino).await {
+                Err(Error::Disk(_)) => self.node.look_once_readable(ino),
+                found => return found.map(drop),
+            }
+            self.node.note_kept_size(ino, end);
         }
+        self.revoker.push_size(ino, end).await;
         Ok(())
     }
 }

@@ -60,7 +60,7 @@ impl Mounted {
                 None => self.hold_back(asker, ino).await,
             }
         }
-        if !has_parent || !self.is_left_astray(ino).await {
+        if !has_parent || !self.is_left_astray(ino).await? {
             return Ok(());
         }
         // A rename that has looked up both names has followed its paths, and has the locks that we would need.
@@ -94,7 +94,7 @@ impl Mounted {
         let until = env.now() + lease;
         env.detach(Lane::Prompt, async move {
             mounted.lent_names.outwait_overdue(mounted.node.env().now()).await;
-            let is_astray = mounted.is_left_astray(dir).await;
+            let is_astray = mounted.is_left_astray(dir).await == Ok(true);
             drop(finding);
             if is_astray {
                 mounted.keep_putting_in_place(dir, until).await;
@@ -159,12 +159,20 @@ impl Mounted {
     }
 
     /// Like [`Self::is_astray`], but first has the kernel drop the name of a directory that has been removed.
-    async fn is_left_astray(&self, dir: Ino) -> bool {
+    async fn is_left_astray(&self, dir: Ino) -> Result<bool> {
         let found = self.node.whereabouts(dir).await;
         if found == Err(Error::NotFound) {
             Box::pin(self.drop_name(dir)).await;
         }
-        found.is_ok_and(|dir| self.known.is_astray(&dir))
+        self.differs_from(found)
+    }
+
+    /// A directory that has been removed is nowhere else. Any other error leaves that open.
+    fn differs_from(&self, found: Result<Whereabouts>) -> Result<bool> {
+        match found {
+            Err(Error::NotFound) => Ok(false),
+            found => found.map(|dir| self.known.is_astray(&dir)),
+        }
     }
 
     async fn drop_name(&self, dir: Ino) {
@@ -174,8 +182,8 @@ impl Mounted {
         }
     }
 
-    async fn is_astray(&self, dir: Ino) -> bool {
-        self.node.whereabouts(dir).await.is_ok_and(|dir| self.known.is_astray(&dir))
+    async fn is_astray(&self, dir: Ino) -> Result<bool> {
+        self.differs_from(self.node.whereabouts(dir).await)
     }
 
     async fn hold_back(&self, asker: Asker, dir: Ino) {
@@ -194,13 +202,16 @@ impl Mounted {
         'anew: for _ in 0..MISSES {
             let Ok(trail) = self.node.trail(dir).await else {
                 // It has been deleted, or one above it was moved as we climbed.
-                if self.is_astray(dir).await { continue } else { return true }
+                match self.is_astray(dir).await {
+                    Ok(true) => continue,
+                    found => return found.is_ok(),
+                }
             };
             for (depth, step) in trail.iter().enumerate().filter(|(_, step)| self.known.is_astray(step)) {
                 match self.look_until_moved(&trail[..depth], step, thread).await {
                     Some(true) => {}
                     Some(false) => continue 'anew,
-                    None => return !self.is_astray(dir).await,
+                    None => return self.is_astray(dir).await == Ok(false),
                 }
             }
             return true;

@@ -203,7 +203,17 @@ impl Mounted {
         match found {
             // Nobody can append to a file that is gone.
             Err(Error::Stale) => Ok(attr.clone()),
-            found => found,
+            found => self.or_as_changed(found, attr),
         }
+    }
+
+    /// A call that has been made must not fail because the disk then does. Its answer is what it left, with any larger size
+    /// that we have been told of since. The kernel looks again once it can.
+    pub(super) fn or_as_changed(&self, read_again: Result<Attr>, changed: &Attr) -> Result<Attr> {
+        let Err(Error::Disk(_)) = read_again else { return read_again };
+        let size = changed.size.max(self.kept_sizes.forced(changed.ino));
+        self.node.note_kept_size(changed.ino, size);
+        self.node.look_once_readable(changed.ino);
+        Ok(Attr { size, ..changed.clone() })
     }
 }

@@ -14,6 +14,7 @@ use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
 use super::sizes::take_size;
 use super::{PageUse, Side};
+use crate::Node;
 use crate::state::State;
 
 /// Each time that a look has taken this long, we see whether it may be stuck.
@@ -232,5 +233,19 @@ impl State {
             });
             [following, looking].into_iter().for_each(|work| self.env.detach(Lane::Prompt, work));
         }
+    }
+}
+
+impl Node {
+    /// For a kernel that is about to be given attributes which couldn't be confirmed, since a read has failed.
+    pub fn look_once_readable(&self, ino: Ino) {
+        let core = self.core.clone();
+        self.env().detach(Lane::Prompt, async move {
+            core.env.sleep(LONG_LOOK).await;
+            core.with(|state| {
+                state.look_until_read(move |state| Some(state.look_at_size(ino).map(drop).boxed()))
+            })
+            .await
+        });
     }
 }
