@@ -7,8 +7,11 @@
 **Cause.** Such files were kept for `absence_timeout` from the node's last word, though its warden could still be heard.
 
 **Fix.** That time starts again with each call of the warden, which goes on calling for as long as the mount lasts (`server/members/away.rs`).
-It still runs out for a machine that is cut off or suspended, for a program that links the library, and after a failover. Those can't be told from a machine that has gone for good, whose files would keep their space until an eviction.
+A paused node's warden knows no later leader. So the journal keeps its port while the node is away, and each leader calls it (`server/members/wardens.rs`).
 
-**Test.** The trial `unnamed-file-lost-in-an-absence`.
+**What is left.** The time still runs out for a machine that is cut off or suspended, and for a program that links the library. The leader sees the same of a machine that has lost power, whose space is promised back within `absence_timeout`.
+So no rule keeps both promises. Nor is it only that node's files that would stay: after a failover nobody knows which it had open, and no file that was there would be freed until an eviction.
+
+**Tests.** `unnamed-file-lost-in-an-absence` and `unnamed-file-outlasts-a-failover`. `unnamed-file-of-a-silent-machine` is expected to fail.
 
 **Cost.** Files that a paused mount has lately used give no space back until it returns, ends or is evicted.

@@ -172,7 +172,8 @@ impl State {
             Record::Scrubbed(scrub) => self.features.set_scrub(scrub),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),
             Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
-            Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.wardens.remove(who),
+            Record::Closed { who, .. } => _ = self.wardens.remove(who),
+            Record::StillAway { who, left } if left.is_zero() => _ = self.wardens.remove(who),
             _ => {}
         }
         let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;

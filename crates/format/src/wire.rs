@@ -261,6 +261,8 @@ pub enum ToServer {
         was: Vec<Incarnation>,
         is_done: bool,
     },
+    /// To the leader, since protocol 17: all the files that run as programs on the node, or are about to.
+    Running(Vec<Ino>),
 }
 
 /// A path, from the directory `from`.

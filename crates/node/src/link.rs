@@ -219,6 +219,11 @@ impl Link {
         answered
     }
 
+    /// `None` with no connection.
+    pub fn protocol(&self) -> Option<u32> {
+        self.outbox.as_ref().map(Outbox::protocol)
+    }
+
     /// To the leader. With no connection, this does nothing.
     pub fn send(&self, message: &ToServer) {
         if let Some(outbox) = &self.outbox {
@@ -231,6 +236,7 @@ impl State {
     pub fn heartbeat(&mut self) -> Answer {
         self.link.last_heartbeat = self.env.now();
         self.tell_of_return();
+        self.tell_of_programs();
         self.note_absences();
         self.help_to_upgrade();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));

@@ -1,7 +1,8 @@
 //! A file can't be open for writing while it runs as a program. Each kernel sees to that on its own node.
 //!
 //! Whoever begins the one first notes that here, and then asks the nodes that have the file open whether they are doing
-//! the other. So of two that begin together, at least one is refused. For a node without a lease, its warden's word counts.
+//! the other. So of two that begin together, at least one is refused. For a node without a lease, its warden's word counts,
+//! or else the last list of programs that it gave the leader.
 //!
 //! A writer needn't ask about a file that has never had an execute bit. A change that comes by no handle, as the library's
 //! do, counts as a writer while it lasts, and the next needn't ask again unless somebody has wanted to run the file since.
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use shoal_env::Lane;
 use shoal_format::flags::Protection;
-use shoal_format::wire::{Call, Notice, Reply, Ticket, Use};
+use shoal_format::wire::{Call, Notice, Reply, Ticket, ToServer, Use};
 use shoal_format::{Ino, Key, KeyRange};
 
 use crate::fs::File;
@@ -34,6 +35,9 @@ pub struct Programs {
     idle: BTreeSet<Ino>,
     /// How often we may have missed notices.
     gaps: u64,
+    /// What the leader takes to be running here. `None` if we can't be sure.
+    told: Option<Vec<Ino>>,
+    has_run_any: bool,
     /// It is known to have that feature.
     pub volume_has_flags: bool,
 }
@@ -51,6 +55,7 @@ impl Programs {
     pub fn note_gap(&mut self) {
         self.idle.clear();
         self.gaps += 1;
+        self.told = None;
     }
 }
 
@@ -92,6 +97,19 @@ impl Drop for Using {
 }
 
 impl State {
+    /// Before a program starts, and with each heartbeat.
+    pub fn tell_of_programs(&mut self) {
+        let Programs { users, askers, told, has_run_any, .. } = &mut self.programs;
+        if !*has_run_any || self.link.protocol() < Some(17) {
+            return;
+        }
+        let running = users.0.keys().chain(askers.0.keys()).filter(|(_, how)| *how == Use::Running);
+        let running = Vec::from_iter(running.map(|(ino, _)| *ino));
+        if told.as_ref() != Some(&running) {
+            self.link.send(&ToServer::Running(told.insert(running).clone()));
+        }
+    }
+
     fn is_in_the_way(&mut self, ino: Ino, wanted: Use) -> bool {
         if wanted == Use::Running {
             self.programs.idle.remove(&ino);
@@ -213,7 +231,12 @@ impl Node {
         let known = self.core.with(|state| {
             let is_only_here = state.locks.is_exclusive(&Key::open(ino)) && state.has_lease(state.env.now());
             let is_written = wanted == Use::Running && state.is_written_through_ring(ino);
-            (is_written || is_only_here).then_some(is_written)
+            if wanted == Use::Running {
+                state.programs.has_run_any = true;
+                state.tell_of_programs();
+            }
+            // Only an answer shows that the leader has that list.
+            (is_written || is_only_here && wanted != Use::Running).then_some(is_written)
         });
         match known {
             Some(is_used) => Ok(is_used),

@@ -47,7 +47,7 @@ pub struct Wardens {
     gone: Mutex<BTreeSet<Incarnation>>,
     /// They have said that they are leaving.
     leaving: Mutex<BTreeSet<Incarnation>>,
-    /// The programs that each last said were running.
+    /// The programs that each, or its node, last said were running.
     running: Mutex<BTreeMap<Incarnation, Vec<Ino>>>,
     /// The nodes' own connections, for as long as those are open.
     nodes: Mutex<BTreeMap<Holder, Delivery>>,
@@ -143,6 +143,10 @@ impl Members {
         self.wardens.is_connected(who)
     }
 
+    pub fn note_running(&self, who: Incarnation, programs: Vec<Ino>) {
+        self.wardens.running.lock().insert(who, programs);
+    }
+
     /// Whether a file runs as a program on one of these `silent` nodes, or on one that is fenced and may come back.
     pub(super) fn runs_unheard(&self, ino: Ino, silent: &[Incarnation]) -> bool {
         let runners = Vec::from_iter(
@@ -180,7 +184,7 @@ impl Members {
                         outbox.send(&ToWarden::Welcome);
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
-                    FromWarden::Running(inos) => _ = self.wardens.running.lock().insert(who, inos),
+                    FromWarden::Running(inos) => self.note_running(who, inos),
                     FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
                     FromWarden::NodeDied => {
                         self.with_roster(|roster| {
@@ -234,6 +238,18 @@ impl Members {
                 }
             }
             env.sleep(patience / 16).await;
+        }
+        self.wardens.sought.lock().remove(&who);
+    }
+
+    /// For a node that is closed and may come back. Its warden calls only the last leader that the node knew.
+    async fn keep_calling_warden(&self, who: Incarnation, port: SocketAddr) {
+        let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
+        while self.published.read().state.away.contains_key(&who) {
+            if let Ok(Ok(stream)) = env.timeout(patience, env.connect(&port.to_string())).await {
+                let _ = self.call_warden(who, stream, patience).await;
+            }
+            env.sleep(patience / 2).await;
         }
         self.wardens.sought.lock().remove(&who);
     }
@@ -333,12 +349,20 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
         if let Some(copy) = members.volume.arbiter().copy() {
             ports.retain(|who, _| *who > copy.last_node);
         }
-        members.with_roster(|roster| ports.retain(|who, _| members.is_missed(roster, *who)));
+        members.with_roster(|roster| {
+            ports.retain(|who, _| members.is_missed(roster, *who) || away.contains(who))
+        });
         for (who, port) in ports {
             if let Entry::Vacant(sought) = wardens.sought.lock().entry(who) {
                 sought.insert(true);
-                let members = members.clone();
-                searches.push(env.start(Lane::Prompt, async move { members.find_warden(who, port).await }));
+                let (members, is_away) = (members.clone(), away.contains(&who));
+                searches.push(env.start(Lane::Prompt, async move {
+                    if is_away {
+                        members.keep_calling_warden(who, port).await
+                    } else {
+                        members.find_warden(who, port).await
+                    }
+                }));
             }
         }
     }
