@@ -11,7 +11,7 @@ We first looked for SIGKILL alone, since Linux turns other fatal signals into th
 
 A `write` is one transaction, which is dropped if it has yet to run (`kill-a-writer-during-an-outage`).
 
-**What isn't.** Any other change that the node has already been sent (`kill-a-truncation-during-an-outage`). Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
+**What isn't.** Any other change that the node has already been sent. Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
 Nor are `open` once its path has been followed, `syncfs`, page faults, and callers that the mount can't see. `df` still waits, since it asks for the root's attributes, but it can be killed.
 
-**Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`.
+**Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`. `kill-a-syncfs-during-an-outage` is expected to fail.

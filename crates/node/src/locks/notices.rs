@@ -122,8 +122,8 @@ impl State {
         });
     }
 
-    /// Makes a look, and makes it again for as long as reads fail beside it. After a lease that goes on in the background,
-    /// so a node that can't read holds others up no longer than one that is paused.
+    /// Makes a look, and makes it again for as long as reads fail beside it. Soon that goes on in the background,
+    /// since a node that can't read would hold up every such change.
     fn look_until_read(
         &self,
         look: impl Fn(&State) -> Option<BoxFuture<'static, ()>> + Send + 'static,
@@ -150,7 +150,7 @@ impl State {
                     }
                 }
             });
-            let _ = env.timeout(lease, ended).await;
+            let _ = env.timeout(lease / 8, ended).await;
         }
         .boxed()
     }
