@@ -12,6 +12,8 @@ After a dismissal `Warden::lapses` says that files may be endless. Appends and l
 
 **Test.** The trial `seek-gives-an-endless-size`.
 
-**Cost.** Three more system calls in the node for each seek to the end. A starved seeker outside the node's process namespace still can't be waited for.
+**Cost.** Three more system calls in the node for each seek to the end.
+
+**Seekers outside the node's process namespace.** A node that leaves waits until its own thread has had the inode's lock after each (`fuse/seekers.rs`, `unseen-seek-as-a-mount-stops`). A warden can't make one run, and must act as the lease ends. So `unseen-seek-on-a-paused-node` is expected to fail.
 
 **Wrong guesses.** Mending `Warden::lapses` alone left the trial failing within 3 s.

@@ -353,9 +353,10 @@ impl OuterCache for Revoker {
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {
         let (env, files, connection) =
             (self.env.clone(), self.open_files.clone(), self.connection.lock().clone());
-        let setters = self.setters.clone();
+        let (setters, seekers) = (self.setters.clone(), self.seekers.clone());
         let forget = move || {
             setters.wait_for_all(files.inodes());
+            seekers.wait_for_unseen();
             connection.into_iter().for_each(|it| Endless::default().make(&it, files.inodes()));
         };
         async move { env.blocking(forget).await }.boxed()

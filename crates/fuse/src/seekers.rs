@@ -93,7 +93,10 @@ impl Seek {
             target.entrance.surely(|way| outside::call(|| queue(Target { entrance: way.clone(), ..target })));
             seekers.remove_if(ino, |seeker| seeker.serial == serial);
         };
-        std::thread::Builder::new().spawn(follow).map_err(|_| Error::EndUnknown)?;
+        if std::thread::Builder::new().spawn(follow).is_err() {
+            self.seekers.remove_if(ino, |seeker| seeker.serial == serial);
+            return Err(Error::EndUnknown);
+        }
         let patience = if outside::can_look() { Duration::MAX } else { LONGEST_LOOKUP };
         env.blocking(move || told.recv_timeout(patience)).await.map_err(|_| Error::EndUnknown)
     }
@@ -154,6 +157,15 @@ impl Seekers {
             return;
         }
         self.remove_if(ino, |seeker| seeker.serial == serial);
+    }
+
+    /// Returns once each seeker that we can't see, and have answered, has read the kernel's size. It blocks.
+    pub fn wait_for_unseen(&self) {
+        let is_awaited = |seeker: &Seeker| seeker.thread == 0 && !matches!(seeker.stage, Stage::Asked(_));
+        let last = self.table.lock().last_serial;
+        while self.table.lock().of_files.values().any(|seeker| seeker.serial <= last && is_awaited(seeker)) {
+            std::thread::sleep(20 * NAP);
+        }
     }
 
     /// For a request whose caller holds the inode's lock.
