@@ -6,8 +6,8 @@
 
 **Cause.** The node holds each page that was written back until it has been tested for pins. Such a page can't be reclaimed, is charged to the job, and nothing bounded how many there were.
 
-**Fix.** While a file has over 8 MiB of untested pages, its faults wait for a test, for 250 ms at most (`Pins::thin_out`). The bound is for each file, so a job with less memory, or with many such files, can still be killed.
+**Fix.** While a mount has over 8 MiB of untested pages, faults wait for a test of the file that has the most, for 250 ms at most (`Pins::thin_out`). At first the bound was for each file, and a job with many files was still killed.
 
-**Test.** The trial `limited-job-is-killed-for-its-stores`.
+**Test.** The trials `limited-job-is-killed-for-its-stores` and `limited-job-is-killed-for-many-files`.
 
 **Cost.** A program that stores to many pages waits for those tests. That wasn't measured.

@@ -12,4 +12,4 @@
 
 **Cost.** At least one request for each released file. The machine that checks needs `s3.toml`.
 
-**An independent test of the fix** found that a 403 counted as damage. It now leaves the check unfinished (`check-calls-a-refusing-bucket-damage`). It also found F709, which is open: `prune` passes over the check's temporary snapshot (`check-beside-prune-reports-damage`).
+**An independent test of the fix** found that a 403 counted as damage. It now leaves the check unfinished (`check-calls-a-refusing-bucket-damage`). It also found [F709](F709-check-beside-prune.md).

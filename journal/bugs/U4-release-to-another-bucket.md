@@ -1,9 +1,14 @@
-# U4: a node releases files to a bucket that no other node reads (open)
+# U4: a node released files to a bucket that no other node reads
 
-**How it shows.** A review of the code suspected it. A second mount's `s3.toml` named another bucket. Its `release` succeeded, and the file then gave `EIO` on the first node.
+**How it showed.** A review of the code suspected it. A second mount's `s3.toml` named another bucket. Its `release` succeeded, and the file then gave `EIO` on the first node.
 
-**Cause.** An inode names an object, but the volume doesn't record the bucket. Each node looks in its own (`node/cold/fetch.rs`).
+**Cause.** An inode names an object, but the volume didn't record the bucket.
 
-**Fix.** None was tried. The first release could record the bucket, or leave an object there that every later one must find.
+**Options.** To compare names alone would refuse a second endpoint of the same bucket, and a bucket that has been copied. A marker object would have to be kept from `prune` and from rules of expiry, and says nothing of files that 0.2.0 released.
 
-**Test.** The trial `release-to-another-bucket` is expected to fail.
+**Fix** (`node/cold/home.rs`). The root's inode records the bucket's name. A node with another name must find a released file's object in its bucket. If no file is released, its bucket becomes the recorded one.
+The transaction that releases a file checks the record, so of two first releases to different buckets only one succeeds. 0.2.0 keeps the record as it is, and doesn't heed it.
+
+**Tests.** The trial `release-to-another-bucket`, and `of_two_buckets_only_one_has_files_at_any_time` in the simulation.
+
+**Cost.** A volume's first release searches all its inodes for `@offline`, and waits for silent nodes. A node with another name for the bucket searches until it finds one file, once for each mount.

@@ -15,10 +15,11 @@ import library
 import rivals
 import rooms
 import snapshots
+import stamps
 import syscalls
 from client import Client, Failed
 
-JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(edges) | vars(library) | vars(snapshots)
+JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(edges) | vars(library) | vars(snapshots) | vars(stamps)
 
 
 def become(user, group):

@@ -76,10 +76,7 @@ async fn is_deleted(subject: &Subject, bucket: &dyn Bucket, chunk: Chunk) -> Res
         bytes.start = bytes.end - 1;
     }
     volume.keep_to_rate((bytes.end - bytes.start) as usize).await;
-    let (stored, is_deleted) = match bucket.get(name.clone(), bytes.clone()).await {
-        Err(Unread::Missing(_)) => (bucket.get_deleted(name, bytes).await?, true),
-        stored => (stored?, false),
-    };
+    let (stored, is_deleted) = bucket.get_any_version(name, bytes).await?;
     if limits.reads_data {
         chunk.verify(volume.id(), &stored).map_err(Unread::Refused)?;
     }

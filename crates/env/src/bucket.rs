@@ -36,6 +36,8 @@ impl std::fmt::Debug for dyn Bucket {
 /// Errors are one line for an operator, and come only once trying again has been of no use.
 #[async_trait]
 pub trait Bucket: Send + Sync {
+    /// Equal names stand for one bucket, which may have others too.
+    fn name(&self) -> Result<String, String>;
     /// The object is durable when this returns.
     async fn put(&self, name: String, contents: Bytes) -> Result<(), String>;
     async fn get(&self, name: String, bytes: Range<u64>) -> Result<Bytes, Unread>;
@@ -47,4 +49,12 @@ pub trait Bucket: Send + Sync {
 
     /// Whether an object has just been seen to read back after its deletion.
     async fn keeps_versions(&self) -> Result<bool, String>;
+
+    /// Also says whether it has been deleted. Another copy of the volume may have pruned it, or this one before it was restored.
+    async fn get_any_version(&self, name: String, bytes: Range<u64>) -> Result<(Bytes, bool), Unread> {
+        match self.get(name.clone(), bytes.clone()).await {
+            Err(Unread::Missing(_)) => Ok((self.get_deleted(name, bytes).await?, true)),
+            stored => Ok((stored?, false)),
+        }
+    }
 }

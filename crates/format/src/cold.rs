@@ -18,6 +18,8 @@ use crate::inode::Inode;
 
 /// Its number in an inode's tail.
 pub const FIELD: u8 = 1;
+/// That of the [`Home`], in the root's.
+const HOME_FIELD: u8 = 3;
 /// The least that is fetched, and what one transaction stages.
 pub const CHUNK_BYTES: u64 = 1 << 20;
 /// An object is written by one request, so that a crash leaves no unfinished upload to pay for.
@@ -142,7 +144,23 @@ impl Cold {
     }
 }
 
+/// The bucket that has all of a volume's released files, by the checksum of its name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Home {
+    /// It will be this one, unless a file turns out to have been released to the last.
+    Proposed(u64),
+    Settled(u64),
+}
+
 impl Inode {
+    pub fn home(&self) -> Option<Home> {
+        codec::decode(self.tail.get(HOME_FIELD)?, "inode").ok()
+    }
+
+    pub fn set_home(&mut self, home: Home) {
+        self.tail.set(HOME_FIELD, Some(&codec::encode(&home)));
+    }
+
     pub fn cold(&self) -> Option<Cold> {
         self.tail
             .get(FIELD)

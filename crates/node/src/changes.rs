@@ -1,6 +1,6 @@
 //! A set of changes: the open one that operations add to, or the frozen one that is being committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use shoal_env::Instant;
@@ -37,7 +37,7 @@ pub struct Changed {
 }
 
 /// What one commit will hold: only ever whole operations.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Changes {
     pub items: BTreeMap<Key, Changed>,
     /// In the order in which they happened.
@@ -61,6 +61,8 @@ pub struct Changes {
     /// Some program asked for one of them. Otherwise they are chores, which an orphan item on the
     /// disk will have somebody do again.
     pub are_owed: bool,
+    /// The files whose changes here could all be undone (`chores.rs`).
+    pub undoable: BTreeSet<Ino>,
     pub since: Instant,
 }
 

@@ -39,6 +39,8 @@ pub struct Commits {
     /// About what the ranges of names granted since the last freeze will take in the next run's.
     touch_bytes: u64,
     pub hedging: Hedging,
+    /// How often chores have been undone or dropped. A sync doesn't vouch for those.
+    pub undoings: u64,
 }
 
 impl Commits {
@@ -55,7 +57,14 @@ impl Commits {
     /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
         let last = self.frozen.max(self.wanted);
-        *self = Self { frozen: last, done: last, wanted: last, inherited: last, ..Self::default() };
+        *self = Self {
+            frozen: last,
+            done: last,
+            wanted: last,
+            inherited: last,
+            undoings: self.undoings + 1,
+            ..Self::default()
+        };
     }
 }
 
@@ -139,9 +148,20 @@ impl State {
         self.env.witness(Milestone::Froze { counter });
         self.return_slow_space(&changes);
         let (log, settings) = self.take_log_space(&changes);
+        let sizes = self.freeze_sizes();
+        self.plan_commit(changes, sizes, log, settings)
+    }
+
+    fn plan_commit(
+        &self,
+        changes: Arc<Changes>,
+        sizes: Vec<(Ino, u64)>,
+        log: ExtentSet,
+        settings: Arc<Settings>,
+    ) -> Frozen {
         Frozen {
-            counter,
-            sizes: self.freeze_sizes(),
+            counter: self.commits.in_flight().expect("its changes are frozen"),
+            sizes,
             touches: self.locks.ranges_of(
                 changes.items.iter().filter(|(_, item)| item.value != item.before).map(|(key, _)| key),
                 &self.main,
@@ -153,6 +173,16 @@ impl State {
             life: self.life().clone(),
             changes,
         }
+    }
+
+    pub fn note_undoing(&mut self) {
+        self.commits.undoings += 1;
+        self.signals.commit_wanted.raise();
+    }
+
+    /// Somebody may be waiting for changes that have all been undone.
+    fn has_open_set(&self) -> bool {
+        !self.items.open.is_empty() || self.commits.wanted > self.commits.frozen
     }
 
     pub fn finish_commit(&mut self) {
@@ -179,9 +209,8 @@ impl Core {
 pub async fn run(core: Arc<Core>) {
     let wanted = &core.signals.commit_wanted;
     loop {
-        let since = wanted.until(|| {
-            core.with(|state| Some(&state.items.open).filter(|open| !open.is_empty()).map(|open| open.since))
-        });
+        let since =
+            wanted.until(|| core.with(|state| state.has_open_set().then_some(state.items.open.since)));
         let left = since.await + core.settings.commit_interval - core.env.now();
         let _ = core.env.timeout(left, wanted.when(|| core.state.lock().is_commit_urgent())).await;
         if let Err(error) = commit_or_drop(&core).await {
@@ -196,7 +225,7 @@ pub async fn run(core: Arc<Core>) {
 
 /// The session may find us fenced at any moment, drop the changes if they are chores, and join again.
 async fn commit_or_drop(core: &Arc<Core>) -> Result<()> {
-    let freeze = |state: &mut State| (!state.items.open.is_empty()).then(|| Shut::new(state).freeze());
+    let freeze = |state: &mut State| state.has_open_set().then(|| Shut::new(state).freeze());
     let Some(frozen) = core.with(|state| state.check_alive().map(|()| freeze(state)))? else { return Ok(()) };
     let who = frozen.life.who;
     match commit(core, frozen).await {
@@ -210,7 +239,7 @@ async fn commit_or_drop(core: &Arc<Core>) -> Result<()> {
 
 async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
     let Frozen { changes, counter, sizes, mut touches, main, log, may_hedge, settings, life } = frozen;
-    let (volume, settings) = (&life.volume, &*settings);
+    let (volume, settings) = (&life.volume, &settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
     let write_logs = |mut writes: Writes, space: ExtentSet| {
         let (changes, touches) = (&*changes, &*touches);
@@ -247,6 +276,8 @@ async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
     };
     let directories = changes.directories();
     drop(changes);
+    let (mut used, same_sizes) = (space.clone(), sizes.clone());
+    used.remove_all(&unused);
     let answer = core.with(|state| {
         state.check_alive()?;
         if !state.is(life.who) {
@@ -263,8 +294,18 @@ async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
         Ok(Reply::Committed { .. }) => Ok(()),
         Ok(Reply::Refused(refusal)) => Err(Error::Refused(refusal.0)),
         Ok(_) => Err(Error::unexpected()),
-        // We were fenced, and the session has found out whether the commit got in first.
-        Err(_) => core.with(|state| state.check_alive()),
+        // We were fenced, and the session has found out whether the commit got in first. Or it has undone some chores.
+        Err(_) => {
+            let rest = core.with(|state| {
+                let changes =
+                    state.items.frozen.clone().filter(|_| state.is(life.who) && state.ending.is_none())?;
+                Some(state.plan_commit(changes, same_sizes, used, settings.clone()))
+            });
+            match rest {
+                Some(rest) => Box::pin(self::commit(core, rest)).await,
+                None => core.with(|state| state.check_alive()),
+            }
+        }
     }
 }
 

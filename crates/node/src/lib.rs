@@ -9,6 +9,7 @@
 
 mod beats;
 mod changes;
+mod chores;
 mod cold;
 mod commit;
 mod cut_off;

@@ -131,6 +131,13 @@ impl Link {
         }
     }
 
+    /// False if no commit is waiting for its answer.
+    pub fn withdraw_commit(&mut self) -> bool {
+        let is_commit =
+            |_: &u64, it: &mut Pending| matches!(it.message, ToServer::Call { call: Call::Commit(..), .. });
+        self.pending.extract_if(.., is_commit).count() > 0
+    }
+
     pub fn abandon_calls(&mut self) {
         self.awaiting_close.clear();
         // The change may have been committed, and the next incarnation can tell of it just as well.

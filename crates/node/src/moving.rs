@@ -86,6 +86,7 @@ async fn move_span(core: &Core, key: &Key, disk: usize) -> Result<()> {
             }
         }
         if txn.frees_sectors() {
+            txn.can_be_undone = true;
             txn.put(key.clone(), &span.encode())?;
         }
         Ok(true)

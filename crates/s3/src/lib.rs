@@ -154,10 +154,18 @@ impl S3 {
         Self { file, connected: Arc::default(), threads: Arc::new(Threads::start()) }
     }
 
-    fn client(&self) -> Result<Clients, String> {
+    fn unusable(&self, why: String) -> String {
+        format!("can't get the S3 bucket and its keys from {}: {why}", self.file.display())
+    }
+
+    fn description(&self) -> Result<Description, String> {
         let text = std::fs::read_to_string(&self.file).map_err(|error| error.to_string())?;
         // Only the message: the whole error would quote the line, which may hold the secret.
-        let described: Description = toml::from_str(&text).map_err(|error| error.message().to_owned())?;
+        toml::from_str(&text).map_err(|error| error.message().to_owned())
+    }
+
+    fn client(&self) -> Result<Clients, String> {
+        let described = self.description()?;
         match &mut *self.connected.lock() {
             Some((known, client)) if *known == described => Ok(client.clone()),
             connected => Ok(connected.insert((described.clone(), described.connect()?)).1.clone()),
@@ -170,9 +178,7 @@ impl S3 {
     ) -> Result<T, Unread> {
         let own = self.clone();
         let requesting = async move {
-            let unusable =
-                |why| format!("can't get the S3 bucket and its keys from {}: {why}", own.file.display());
-            request(own.client().map_err(unusable).map_err(Unread::NoBucket)?)
+            request(own.client().map_err(|why| Unread::NoBucket(own.unusable(why)))?)
                 .await
                 .map_err(|error| own.explain(error))
         };
@@ -242,6 +248,11 @@ fn missing(name: &str) -> String {
 
 #[async_trait]
 impl Bucket for S3 {
+    fn name(&self) -> Result<String, String> {
+        let described = self.client().and_then(|_| self.description()).map_err(|why| self.unusable(why))?;
+        Ok(format!("{}/{}", described.endpoint.trim_end_matches('/'), described.bucket))
+    }
+
     async fn put(&self, name: String, contents: Bytes) -> Result<(), String> {
         let putting =
             self.request(async move |it| it.for_uploads.put(&name.into(), contents.into()).await.map(drop));

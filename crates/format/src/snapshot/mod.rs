@@ -134,7 +134,11 @@ pub enum Step {
 /// What a node asks of the leader. Each is safe to repeat, and the first three are answered with the named snapshots that there are afterwards.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Request {
-    List,
+    /// Gives the named ones.
+    List {
+        /// And the temporary ones that a reader may hold.
+        with_held: Since<17, bool>,
+    },
     Create {
         name: String,
         token: u64,

@@ -36,6 +36,7 @@ pub struct Tier {
     /// How many fetches have failed as any other would have.
     pub(super) outages: Arc<AtomicU64>,
     pub(super) arrivals: super::stage::Arrivals,
+    pub(super) proof: super::home::Proof,
     /// For files that are read without being staged. The last to be used is last.
     recent: Mutex<VecDeque<(Chunk, Fetch)>>,
 }
@@ -54,6 +55,7 @@ impl Tier {
             downloads: Semaphore::new(STAGED_CHUNKS_AT_ONCE),
             outages: Arc::default(),
             arrivals: Default::default(),
+            proof: Default::default(),
             recent: Mutex::default(),
         }
     }
@@ -62,13 +64,12 @@ impl Tier {
         let (bucket, volume, outages) = (self.bucket.clone(), self.volume, self.outages.clone());
         self.env.start(Lane::Bulk, async move {
             let (name, bytes) = chunk.place(volume);
-            let mut stored = bucket.get(name.clone(), bytes.clone()).await;
-            // Another copy of the volume may have pruned it, or this one before it was restored.
-            if let Err(Unread::Missing(_)) = stored {
-                stored = bucket.get_deleted(name.clone(), bytes).await.inspect(|_| {
-                    tracing::warn!("the object {name} was read from its deleted version; run `shoal check`")
-                });
-            }
+            let stored = bucket.get_any_version(name.clone(), bytes).await.map(|(stored, is_deleted)| {
+                if is_deleted {
+                    tracing::warn!("the object {name} was read from its deleted version; run `shoal check`");
+                }
+                stored
+            });
             outages.fetch_add(matches!(stored, Err(Unread::NoBucket(_))).into(), Relaxed);
             stored
                 .map_err(String::from)

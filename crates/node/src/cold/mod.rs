@@ -4,6 +4,7 @@
 //! for anything else that it lacks. So a descriptor, a mapping or a snapshot reads right whenever its file was released.
 
 mod fetch;
+mod home;
 mod prune;
 mod release;
 mod stage;
@@ -90,13 +91,13 @@ impl Core {
     }
 
     /// Releasing and staging are chores, which a fence drops unnoticed: no program loses anything by that. So `work` is
-    /// done again until it has been committed by the incarnation that began it.
+    /// done again until it has been committed with nothing dropped.
     async fn durably<F: Future<Output = Result<Moved>>>(&self, work: impl Fn() -> F) -> Result<Moved> {
         loop {
-            let who = self.wait(|state| state.life.as_ref().map(|life| life.who)).await?;
+            let undoings = self.wait(|state| state.life.as_ref().map(|_| state.commits.undoings)).await?;
             let moved = work().await?;
             self.sync().await?;
-            if self.with(|state| state.is(who)) {
+            if self.with(|state| state.commits.undoings == undoings) {
                 return Ok(moved);
             }
         }

@@ -50,16 +50,18 @@ impl Node {
         if scanned.is_err() && present.is_deleted().await? {
             return Err(Problem::HoldLost.into());
         }
+        let newest = present.snapshot.id;
         scanned.map(|()| drop(present))?;
         // A repair writes its report before the damage is forgotten.
         if !unused.is_empty() {
             self.check_repairs().await?;
         }
-        // Temporary ones aren't listed. Nobody reads a file's contents from those.
-        for snapshot in self.core.list_snapshots_anew().await? {
+        // The checker looks for the objects that its temporary one names.
+        let snapshots = || self.core.list_snapshots_anew(true);
+        for snapshot in snapshots().await?.into_iter().filter(|it| it.id != newest) {
             let scanned = self.strike_named(&snapshot, &mut unused).await;
             // One that has been deleted meanwhile looks damaged, and needs nothing.
-            if scanned.is_err() && self.snapshots().await?.iter().any(|it| it.id == snapshot.id) {
+            if scanned.is_err() && snapshots().await?.iter().any(|it| it.id == snapshot.id) {
                 scanned?;
             }
         }

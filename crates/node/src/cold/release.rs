@@ -6,6 +6,7 @@
 //! 4. Its sectors are freed, in steps. If that is cut short the file is whole, and releasing it again frees the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,16 +16,18 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_env::Signal;
-use shoal_format::cold::{Chunk, Cold, OBJECT_BYTES, Pack, Replica};
+use shoal_format::block::VolumeId;
+use shoal_format::cold::{Chunk, Cold, Home, OBJECT_BYTES, Pack, Replica};
 use shoal_format::inode::FileType;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, features};
+use shoal_format::{Ino, Timestamp, features};
 
 use super::fetch::OBJECTS_AT_ONCE;
+use super::home::home;
 use super::{FILES_AT_ONCE, Moved};
-use crate::fs::File;
-use crate::txn::{Effect, Step, Txn};
+use crate::fs::{File, each_sector};
+use crate::txn::{Effect, Miss, Step, Txn, Urgency};
 use crate::{Error, Node, Reader, Result};
 
 /// Holes are copied as zeros. So a file stays if it has more of them than this, and than [`SPARSEST`] times its data.
@@ -62,6 +65,50 @@ fn need_of(file: &File) -> Result<Need> {
     })
 }
 
+fn too_full() -> Error {
+    let why = "the volume is too full to release any more; delete a snapshot, which keeps what is released, or some files";
+    Error::Cold(why.into())
+}
+
+fn mapped() -> Error {
+    Error::Cold("it is mapped for writing".into())
+}
+
+/// Frees the last chunk that was staged, unless it has changed since. It breaks once there is no such chunk.
+fn unstage_chunk(txn: &mut Txn, file: &mut File, volume: VolumeId) -> Step<ControlFlow<Result<Need>>> {
+    let Some((replica, offline)) = file.cold().and_then(Cold::offline) else {
+        return Ok(Break(Err(changed())));
+    };
+    if txn.state.promises.is_mapped_for_writing(file.ino) {
+        return Ok(Break(Err(mapped())));
+    }
+    let Some(chunk) = replica.chunks(offline.start.saturating_sub(1)..offline.start).next() else {
+        return Ok(Break(if file.sectors == 0 { Ok(Need::Freeing(replica)) } else { Err(Error::NoSpace) }));
+    };
+    let numbers = chunk.bytes().start / SECTOR..offline.start / SECTOR;
+    let mut stored = BTreeMap::new();
+    each_sector(txn, file, numbers.clone(), |number, ptr| _ = stored.insert(number, ptr))?;
+    let Some(data) = txn.chunk(chunk) else { return Miss::Chunks(vec![chunk]).stop() };
+    // A pointer has its sector's checksum.
+    let is_same = |(number, sector): (u64, &[u8])| match stored.get(&number) {
+        Some(ptr) => volume.point_to(ptr.addr, sector) == *ptr,
+        None => sector.iter().all(|byte| *byte == 0),
+    };
+    if !numbers.clone().zip(data.clone()?.chunks(SECTOR as usize)).all(is_same) {
+        return Ok(Break(Err(Error::NoSpace)));
+    }
+    file.set_cold(Some(Cold::Released {
+        replica,
+        offline: chunk.bytes().start..offline.end,
+        is_untouched: false,
+    }));
+    let mut next = Some(numbers.start);
+    while let Some(from) = next {
+        next = file.free_sectors(txn, from..numbers.end)?;
+    }
+    file.store(txn).map(Continue)
+}
+
 impl Node {
     /// Copies these files' data to the bucket, verifies it, and frees their sectors. That is durable when this returns.
     pub async fn release(&self, inos: &[Ino]) -> Result<Moved> {
@@ -69,8 +116,11 @@ impl Node {
         if !self.status().await?.features.iter().any(|name| name == features::COLD) {
             return Err(Error::Cold("this volume can't release files before `shoal upgrade`".into()));
         }
+        self.prove_bucket().await?;
         let inos = BTreeSet::from_iter(inos.iter().copied());
-        let release = Release { node: self, is_full: AtomicBool::new(false), filled: Signal::default() };
+        let held_until = self.known_snapshots().await?.last().map(|it| it.created);
+        let (is_full, lacks_room_to_add, filled) = Default::default();
+        let release = Release { node: self, is_full, filled, held_until, lacks_room_to_add };
         self.core.durably(|| release.release_once(inos.clone())).await
     }
 }
@@ -81,6 +131,9 @@ struct Release<'a> {
     /// A change has waited for room in vain, as each of the rest would.
     is_full: AtomicBool,
     filled: Signal,
+    /// A snapshot holds the data of files that haven't changed since then. To release those only takes room.
+    held_until: Option<Timestamp>,
+    lacks_room_to_add: AtomicBool,
 }
 
 impl Release<'_> {
@@ -114,11 +167,25 @@ impl Release<'_> {
 
     async fn survey(&self, ino: Ino) -> Result<Need> {
         let look = |txn: &mut Txn| Ok(need_of(&File::load(txn, ino, Intent::Read)?)?);
-        match self.node.core.transact(Effect::Reads, look).await? {
-            Need::Staging => self.node.stage_file(ino).await?,
-            need => return Ok(need),
-        };
-        self.node.core.transact(Effect::Reads, look).await
+        let need = || self.node.core.transact_as(Urgency::Chore, Effect::Reads, look);
+        match need().await? {
+            Need::Staging => match self.node.stage_file(ino).await {
+                Err(Error::NoSpace) => self.unstage(ino).await,
+                Err(why) => Err(why),
+                Ok(_) => need().await,
+            },
+            need => Ok(need),
+        }
+    }
+
+    /// For a file whose rest doesn't fit. If all that it has on the disks is still as in its replica, it needs no other.
+    async fn unstage(&self, ino: Ino) -> Result<Need> {
+        let volume = self.node.core.volume.id();
+        loop {
+            if let Break(outcome) = self.tidy_file(ino, |txn, file| unstage_chunk(txn, file, volume)).await? {
+                return outcome;
+            }
+        }
     }
 
     /// Small files share an object. A large one has a pack to itself.
@@ -173,14 +240,19 @@ impl Release<'_> {
             was_needed |= outcome.as_ref().err() == copied.as_ref().err();
             moved.note(ino, outcome);
         }
-        if was_needed { copied.clone().map(|()| moved) } else { Ok(moved) }
+        if was_needed {
+            copied.clone()?;
+        }
+        // If another bucket has become the home meanwhile, all the rest would be refused too.
+        self.node.prove_bucket().await.map(|_| moved)
     }
 
     /// Like deleting, releasing must work on a full volume.
     async fn tidy_file<T>(&self, ino: Ino, step: impl Fn(&mut Txn, &mut File) -> Step<T>) -> Result<T> {
         shoal_env::yield_now().await;
         self.check_room()?;
-        let tidying = self.node.core.transact(Effect::Tidies, |txn| {
+        let tidying = self.node.core.transact_as(Urgency::Chore, Effect::Tidies, |txn| {
+            txn.can_be_undone = true;
             let mut file = File::load(txn, ino, Intent::Write)?;
             step(txn, &mut file)
         });
@@ -196,14 +268,20 @@ impl Release<'_> {
     }
 
     fn check_room(&self) -> Result<()> {
-        let why = "the volume is too full to release any more; delete a snapshot, which keeps what is released, or some files";
-        if self.is_full.load(Relaxed) { Err(Error::Cold(why.into())) } else { Ok(()) }
+        if self.is_full.load(Relaxed) { Err(too_full()) } else { Ok(()) }
     }
 
     async fn mark(&self, ino: Ino, replica: Replica) -> Result<()> {
         let marking = self.tidy_file(ino, |txn, file| {
             if !matches!(need_of(file)?, Need::Copying(size) if size == replica.len) {
                 return Err(changed().into());
+            }
+            // Each would wait for a merge to refill the reserve, which is for what makes room.
+            if Some(file.ctime) < self.held_until {
+                self.lacks_room_to_add.fetch_or(txn.state.news.room.adding == 0, Relaxed);
+                if self.lacks_room_to_add.load(Relaxed) {
+                    return Err(too_full().into());
+                }
             }
             file.set_cold(Some(Cold::Copying(replica)));
             file.store(txn)
@@ -253,20 +331,31 @@ impl Release<'_> {
 
     /// Releases the file if it was `copied` and hasn't changed, and otherwise takes its mark off.
     async fn finish_release(&self, ino: Ino, replica: Replica, copied: Result<()>) -> Result<u64> {
-        let releasing = self.tidy_file(ino, |txn, file| {
+        let release = |txn: &mut Txn, file: &mut File, proved: &Result<Home>| {
             if file.cold() != Some(Cold::Copying(replica)) {
                 return Ok(Err(changed()));
             }
             // Other nodes have written their pages back, to give us the lock.
-            let verdict = match txn.state.promises.is_mapped_for_writing(ino) {
-                true => Err(Error::Cold("it is mapped for writing".into())),
-                false => copied.clone(),
+            let verdict = match proved {
+                _ if txn.state.promises.is_mapped_for_writing(ino) => Err(mapped()),
+                Ok(proved) if home(txn)? != Some(*proved) => return Ok(Err(Error::Retry)),
+                _ => proved.clone().map(drop),
             };
             let released = Cold::Released { replica, offline: 0..replica.len, is_untouched: true };
             file.set_cold(verdict.is_ok().then_some(released));
             file.store(txn).map(|()| verdict)
-        });
-        releasing.await??;
+        };
+        loop {
+            let proved = async {
+                copied.clone()?;
+                self.node.prove_bucket().await
+            }
+            .await;
+            match self.tidy_file(ino, |txn, file| release(txn, file, &proved)).await? {
+                Err(Error::Retry) => {}
+                verdict => break verdict?,
+            }
+        }
         self.free_released(ino, replica).await
     }
 

@@ -82,7 +82,7 @@ impl Node {
         }
     }
 
-    /// Gives how many bytes were offline. It begins only if all of them fit, since a part can't be released again.
+    /// Gives how many bytes were offline. It begins only if all of them fit.
     pub(super) async fn stage_file(&self, ino: Ino) -> Result<u64> {
         let look = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.cold().and_then(Cold::offline));
         let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else {
@@ -143,8 +143,6 @@ fn stage_chunk(txn: &mut Txn, ino: Ino, chunk: Chunk, data: &Result<Bytes>) -> S
     }
     file.store(txn)?;
     // It takes space as a write does, but is a chore: a node that has only read must outlast a fence.
-    if !txn.state.items.open.are_owed {
-        txn.afterwards(|state, _| state.items.open.are_owed = false, ino);
-    }
+    txn.can_be_undone = true;
     Ok(bytes.end..offline.end)
 }

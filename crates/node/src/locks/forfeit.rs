@@ -1,7 +1,7 @@
 //! Giving up the locks that the leader took while we had no lease ([`shoal_format::forfeit`]).
 //!
 //! Unlike a recall this waits for no operation and no commit, since the locks are gone already. If we had changed
-//! anything under them, another node has gone by what was there before, and this incarnation must end.
+//! anything under them, another node has gone by what was there before, and this incarnation must end, unless that can be undone (`chores.rs`).
 
 use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
@@ -31,7 +31,7 @@ impl State {
             || state.promises.may_have_stores()
             || !state.declare_file_locks().is_empty();
         let is_changed = |keys| {
-            state.items.has_changes_in(keys)
+            state.has_lasting_changes_in(keys)
                 || state
                     .promises
                     .within(keys)
@@ -42,7 +42,7 @@ impl State {
         }
         let is_done = locks.iter().fold(true, |is_done, (keys, _)| is_done & state.revoke(keys));
         state.promises.pages.is_fenced = !is_done && !state.items.owes_changes();
-        if !is_done {
+        if !is_done || !locks.iter().all(|(keys, _)| state.undo_chores(keys)) {
             return Forfeit::NotYet;
         }
         state.link.abandon_lock_requests();

@@ -37,7 +37,7 @@ const MOST_CLIMBED: usize = 256;
 const MOST_LINKS: usize = 64;
 
 /// How a set of changes bears on what other nodes' searches can see.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Visible {
     /// The directories that held committed inodes before or after a change to those. [`Ino::VOLUME`] stands for any.
     changed_in: BTreeSet<Ino>,

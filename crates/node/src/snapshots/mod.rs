@@ -16,6 +16,7 @@ use futures::future::OptionFuture;
 use shoal_disk::recover::read_image;
 use shoal_env::Lane;
 use shoal_format::key::range;
+use shoal_format::release::Since;
 use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, check_name};
 use shoal_format::wire::{Call, Notice, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
@@ -131,8 +132,9 @@ impl Core {
         list_in(self.call_patiently(Call::ManageSnapshots(request)).await?)
     }
 
-    pub async fn list_snapshots_anew(&self) -> Result<Vec<Snapshot>> {
-        self.manage_snapshots(Request::List).await
+    /// See [`Request::List`].
+    pub async fn list_snapshots_anew(&self, with_held: bool) -> Result<Vec<Snapshot>> {
+        self.manage_snapshots(Request::List { with_held: Since(with_held) }).await
     }
 
     async fn snapshot_list(&self) -> Result<Arc<[Snapshot]>> {
@@ -144,7 +146,7 @@ impl Core {
                 (Some(list), _) => return Ok(list),
                 (None, drops) => drops,
             };
-            let list = Box::pin(self.manage_snapshots(Request::List)).await?;
+            let list = Box::pin(self.list_snapshots_anew(false)).await?;
             self.with(|state| {
                 (state.snapshots.drops == drops).then(|| state.snapshots.take_list(list.into()))
             });
@@ -183,7 +185,7 @@ impl Node {
 
     /// Oldest first, with what each holds now.
     pub async fn snapshots(&self) -> Result<Vec<Summary>> {
-        Ok(self.core.manage_snapshots(Request::List).await?.iter().map(Snapshot::summary).collect())
+        Ok(self.core.list_snapshots_anew(false).await?.iter().map(Snapshot::summary).collect())
     }
 
     /// The same, mostly without asking the leader. What each holds may be out of date, and nothing else.

@@ -37,6 +37,7 @@ impl<'a> Txn<'a> {
             passes_recall,
             reshapes: false,
             touched_by: None,
+            can_be_undone: false,
             fills_pages: false,
             passes_queue: false,
             resized: None,
@@ -118,6 +119,8 @@ impl<'a> Txn<'a> {
         state.meters.tag_entries += self.tags.len() as u64;
         state.meters.data_bytes += (self.sectors.len() + self.rewritten.len()) as u64 * SECTOR;
         let was_empty = state.items.open.is_empty();
+        let can_be_undone = self.can_be_undone && self.sums.is_empty() && self.tags.is_empty();
+        self.writes.iter().for_each(|(key, _)| state.items.open.note_author(key.ino, can_be_undone));
         let mut grown: u64 = self.writes.drain(..).map(|(key, value)| state.items.set(key, value)).sum();
         let open = &mut state.items.open;
         if was_empty {
@@ -135,7 +138,7 @@ impl<'a> Txn<'a> {
         self.sums.iter().for_each(|(line, amount)| open.sums.add(*line, *amount));
         state.quotas.add_own(self.sums.iter().copied());
         open.reshapes |= self.reshapes;
-        open.are_owed |= effect != Effect::Tidies;
+        open.are_owed |= effect != Effect::Tidies && !self.can_be_undone;
         if let Some((ino, numbers)) = self.filled.take() {
             state.fill_holes(ino, numbers);
         }

@@ -81,6 +81,8 @@ pub struct Txn<'a> {
     pub reshapes: bool,
     /// An inode whose times the kernel will mark as stale, and the thread that asks it to (`locks/loans.rs`).
     pub touched_by: Option<(Ino, u32)>,
+    /// It only changes where a file's data is (`chores.rs`).
+    pub can_be_undone: bool,
     /// What it reads is for the kernel's cache of pages.
     pub fills_pages: bool,
     /// It stops queueing for its file's lock if a turn begins, as one that fills pages does. It must join that turn.

@@ -48,7 +48,8 @@ impl Snapshotter {
         self.heartbeat.confirm().await;
         let named = || self.list().live().filter(|it| !it.is_temporary()).cloned().collect();
         Ok(Reply::SnapshotList(match request {
-            Request::List => Ok(named()),
+            Request::List { with_held } if with_held.0 => Ok([named(), self.held().await].concat()),
+            Request::List { .. } => Ok(named()),
             Request::Create { name, token } => {
                 self.create(name, Maker::Call { token }).await?.map(|()| named())
             }

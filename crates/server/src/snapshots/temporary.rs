@@ -37,12 +37,25 @@ struct Hold {
 pub struct Holds {
     /// By token.
     all: BTreeMap<u64, Hold>,
+    /// The newest of those that an earlier leader made, while their readers may have yet to renew their holds.
+    inherited: Option<SnapshotId>,
     next_collection: Instant,
     /// Before this, followers get no new snapshot.
     next_due: Instant,
 }
 
+impl Holds {
+    fn keep(&self, snapshot: &Snapshot) -> bool {
+        self.all.values().any(|hold| hold.id == snapshot.id) || Some(snapshot.id) <= self.inherited
+    }
+}
+
 impl Snapshotter {
+    pub(super) async fn held(&self) -> Vec<Snapshot> {
+        let holds = self.holds.lock().await;
+        self.temporary().into_iter().filter(|it| holds.keep(it)).collect()
+    }
+
     fn temporary(&self) -> Vec<Snapshot> {
         self.list().live().filter(|it| it.is_temporary()).cloned().collect()
     }
@@ -105,22 +118,21 @@ impl Snapshotter {
 
     /// Runs for as long as this server leads.
     pub async fn keep_temporary(self: Arc<Self>) -> shoal_disk::Result<()> {
-        let (began, mut inherited) = (self.env.now(), self.list().newest());
+        let (began, inherited) = (self.env.now(), self.list().newest());
+        self.holds.lock().await.inherited = inherited;
         let mut all_in_touch_since = began;
         loop {
             self.env.sleep(self.settings.heartbeat).await;
             let (mut holds, now) = (self.holds.lock().await, self.env.now());
             holds.all.retain(|_, hold| now - hold.renewed < HOLD_TIME);
-            if inherited.is_some() && !self.are_all_in_touch() {
+            if holds.inherited.is_some() && !self.are_all_in_touch() {
                 all_in_touch_since = now;
             }
-            inherited.take_if(|_| {
+            holds.inherited.take_if(|_| {
                 now - began >= HOLD_TIME || now - all_in_touch_since > RENEWAL + self.settings.lease
             });
-            let (held, mut unwanted): (Vec<_>, Vec<_>) = self
-                .temporary()
-                .into_iter()
-                .partition(|it| holds.all.values().any(|hold| hold.id == it.id) || Some(it.id) <= inherited);
+            let (held, mut unwanted): (Vec<_>, Vec<_>) =
+                self.temporary().into_iter().partition(|it| holds.keep(it));
             // No operator can delete them, so they must not be what keeps a volume full.
             let bytes: u64 = held.iter().map(|it| it.held.bytes).sum();
             if bytes > 0 && bytes > self.allocator.budget().spare(Need::Data) {

@@ -14,6 +14,7 @@ use super::*;
 /// Each request takes a tenth of a second, and takes effect in the middle of that.
 struct Bucket {
     cluster: std::sync::Weak<Cluster>,
+    name: &'static str,
     objects: parking_lot::Mutex<BTreeMap<String, bytes::Bytes>>,
     spoils: std::sync::atomic::AtomicBool,
     requests: parking_lot::Mutex<u64>,
@@ -21,8 +22,12 @@ struct Bucket {
 
 impl Bucket {
     fn shared_by(cluster: &Arc<Cluster>, nodes: &[&Client]) -> Arc<Self> {
+        Self::named("cold", cluster, nodes)
+    }
+
+    fn named(name: &'static str, cluster: &Arc<Cluster>, nodes: &[&Client]) -> Arc<Self> {
         let (objects, spoils, requests) = Default::default();
-        let bucket = Arc::new(Self { cluster: Arc::downgrade(cluster), objects, spoils, requests });
+        let bucket = Arc::new(Self { cluster: Arc::downgrade(cluster), name, objects, spoils, requests });
         nodes.iter().for_each(|node| node.node.attach_bucket(bucket.clone(), b""));
         bucket
     }
@@ -39,6 +44,10 @@ impl Bucket {
 
 #[async_trait::async_trait]
 impl shoal_env::Bucket for Bucket {
+    fn name(&self) -> std::result::Result<String, String> {
+        Ok(self.name.into())
+    }
+
     async fn put(&self, name: String, contents: bytes::Bytes) -> std::result::Result<(), String> {
         let mut contents = contents.to_vec();
         contents[0] ^= u8::from(self.spoils.load(std::sync::atomic::Ordering::Relaxed));
@@ -95,6 +104,14 @@ async fn shift(node: &Client, inos: &[Ino], releases: bool) -> Option<shoal_node
 async fn prune(node: &Client) -> u64 {
     let own = node.node.clone();
     node.process.run(async move { own.prune().await }).await.unwrap().unwrap().objects
+}
+
+async fn empty_and_stage(node: &Client, ino: Ino) {
+    for name in ["first", "second"] {
+        node.call(Op::Unlink((Ino::ROOT, name.into()))).await.unwrap();
+    }
+    node.sync().await.unwrap();
+    assert_eq!(shift(node, &[ino], false).await.unwrap().unwrap().files, 1);
 }
 
 async fn read_all(node: &Client, inos: &[Ino]) {
@@ -194,11 +211,7 @@ fn a_full_volume_releases_files_and_reads_those_that_it_has_no_room_for() {
         assert_eq!(left, [(inos[0], Error::NoSpace.to_string())]);
         node.call(Op::Open(inos[0])).await.unwrap();
         read_all(&node, &inos).await;
-        for name in ["first", "second"] {
-            node.call(Op::Unlink((Ino::ROOT, name.into()))).await.unwrap();
-        }
-        node.sync().await.unwrap();
-        assert_eq!(shift(&node, &inos, false).await.unwrap().unwrap().files, 1);
+        empty_and_stage(&node, inos[0]).await;
     });
 }
 
@@ -221,4 +234,86 @@ fn a_read_succeeds_though_its_file_is_staged_and_pruned_while_it_waits() {
         assert_eq!(futures::join!(reading, overtaking).0.unwrap().unwrap().len(), 9000);
         read_all(&reader, &inos).await;
     });
+}
+
+#[test]
+fn a_silent_node_gives_up_what_it_was_staging_and_keeps_its_own_work() {
+    let mut shape = small();
+    (shape.settings.absence_timeout, shape.settings.lock_idle_time) = (120 * SECOND, LONG);
+    // The staged bytes are in the open set, or in a commit on its way, with or without the node's own change.
+    for (is_on_its_way, writes_first) in [(false, true), (true, true), (true, false)] {
+        play(0..4, shape.clone(), async |cluster, [absent, other]| {
+            let _bucket = Bucket::shared_by(cluster, &[&absent, &other]);
+            let (cold, own) = (file_of(&other, "cold", 70_000).await, file_of(&absent, "own", 9000).await);
+            assert_eq!(shift(&other, &[cold], true).await.unwrap().unwrap().files, 1);
+            let write = async || absent.write(own, 0, Blob(vec![7; 4096].into())).await.unwrap();
+            if writes_first {
+                write().await;
+            }
+            let node = absent.node.clone();
+            absent.process.run(async move { node.stage_to_read(cold).await }).await.unwrap().unwrap();
+            sever(cluster, absent.process.machine, cluster.servers());
+            let syncing = futures::future::OptionFuture::from(is_on_its_way.then(|| absent.sync()));
+            let (synced, ()) = futures::join!(syncing, async {
+                if !writes_first {
+                    cluster.world.sleep(SECOND / 10).await;
+                    write().await;
+                }
+                read_all(&other, &[cold]).await;
+                other.write(cold, 9, "theirs".into()).await.unwrap();
+                cluster.world.heal();
+            });
+            assert_eq!((synced.unwrap_or(Ok(())), absent.sync().await), (Ok(()), Ok(())));
+            assert_eq!(cluster.world.count(shoal_env::Mark::ChoresDropped), 1);
+            for node in [&absent, &other] {
+                read_all(node, &[cold, own]).await;
+            }
+            assert_eq!(shift(&absent, &[cold], false).await.unwrap().unwrap().files, 1);
+        });
+    }
+}
+
+#[test]
+fn of_two_buckets_only_one_has_files_at_any_time() {
+    play(0..24, small(), async |cluster, nodes: [Client; 2]| {
+        let [first, second] = &nodes;
+        let _buckets = [Bucket::named("one", cluster, &[first]), Bucket::named("two", cluster, &[second])];
+        let inos = [[file_of(first, "f", 9000).await], [file_of(second, "g", 9000).await]];
+        let outcomes = futures::join!(shift(first, &inos[0], true), async {
+            cluster.world.sleep(SECOND * cluster.world.random().random_range(0..300) / 1000).await;
+            shift(second, &inos[1], true).await
+        });
+        let (winner, refusal) = match outcomes {
+            (Some(Ok(moved)), Some(Err(why))) if moved.files == 1 => (0, why),
+            (Some(Err(why)), Some(Ok(moved))) if moved.files == 1 => (1, why),
+            outcomes => panic!("{outcomes:?}"),
+        };
+        assert!(refusal.to_string().contains("name the same bucket"), "{refusal}");
+        for (place, releases) in [(winner, false), (1 - winner, true), (1 - winner, false)] {
+            assert_eq!(shift(&nodes[place], &inos[place], releases).await.unwrap().unwrap().files, 1);
+        }
+    });
+}
+
+#[test]
+fn a_file_that_was_half_staged_when_the_volume_filled_is_released_unless_it_has_changed() {
+    for is_changed in [false, true] {
+        play(0..2, small(), async |cluster, [node]| {
+            let (bucket, ino) = (Bucket::shared_by(cluster, &[&node]), file_of(&node, "f", 12 * MIB).await);
+            assert_eq!(shift(&node, &[ino], true).await.unwrap().unwrap().files, 1);
+            let (name, second) = bucket.objects.lock().pop_last().unwrap();
+            assert_eq!(shift(&node, &[ino], false).await.unwrap().unwrap().left.len(), 1);
+            bucket.objects.lock().insert(name, second);
+            if is_changed {
+                node.write(ino, 3 * MIB, "new".into()).await.unwrap();
+            }
+            let piece = Blob::noise(&mut cluster.world.random(), MIB as usize);
+            fill(&node, "first", &piece).await;
+            let moved = shift(&node, &[ino], true).await.unwrap().unwrap();
+            assert_eq!((moved.files, moved.left.len()), if is_changed { (0, 1) } else { (1, 0) });
+            assert!(fill(&node, "second", &piece).await >= 5 * MIB || is_changed);
+            node.call(Op::Read { ino, offset: 0, len: 12 * MIB }).await.unwrap();
+            empty_and_stage(&node, ino).await;
+        });
+    }
 }

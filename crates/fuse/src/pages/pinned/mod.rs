@@ -61,7 +61,7 @@ use crate::warden::Warden;
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
 const MOST_SUSPECT_BYTES: u64 = 8 << 20;
-/// For so long a fault waits for a test, if its file has more than that.
+/// For so long a fault waits for a test, if all files together have more than that.
 const FAULT_PATIENCE: Duration = Duration::from_millis(250);
 /// For the whole mount. Beyond it, watches end.
 const MOST_WATCHED_BYTES: u64 = 256 << 20;
@@ -220,20 +220,35 @@ impl Pins {
     pub async fn thin_out(self: &Arc<Self>, ino: Ino) {
         let env = self.node.env();
         let testing = async {
-            while self.is_crowded(ino)
+            while let Some(ino) = self.most_crowded(ino)
                 && let Ok(_tester) = self.spare_testers.acquire().await
             {
                 let pins = self.clone();
                 env.blocking(move || pins.test_unless_busy(ino)).await;
-                env.sleep(SHORTEST_NAP).await;
+                if self.most_crowded(ino) == Some(ino) {
+                    env.sleep(SHORTEST_NAP).await;
+                }
             }
         };
         let _ = env.timeout(FAULT_PATIENCE, testing).await;
     }
 
     pub fn is_crowded(&self, ino: Ino) -> bool {
-        self.with(ino, |it| it.drops == 0 && it.has_untested((MOST_SUSPECT_BYTES / page_size()) as usize))
-            == Some(true)
+        self.most_crowded(ino).is_some()
+    }
+
+    /// The file that must be tested before a fault of this one is answered, if any.
+    fn most_crowded(&self, ino: Ino) -> Option<Ino> {
+        let (files, most) = (self.files.lock(), (MOST_SUSPECT_BYTES / page_size()) as usize);
+        if files.get(&ino).is_some_and(|it| it.drops > 0)
+            || files.values().map(Suspects::count).sum::<usize>() <= most
+        {
+            return None;
+        }
+        let untested = files.iter().filter(|(_, it)| it.drops == 0).map(|(ino, it)| (it.untested(), *ino));
+        let (all, worst) =
+            untested.fold((0, None), |(all, worst), file| (all + file.0, worst.max(Some(file))));
+        worst.filter(|_| all > most).map(|(_, ino)| ino)
     }
 
     fn is_newly_watched(&self, ino: Ino, pages: &Range<u64>) -> bool {

@@ -94,9 +94,9 @@ impl Suspects {
         self.pages.len()
     }
 
-    /// Whether there are so many that no test has refused yet.
-    pub fn has_untested(&self, count: usize) -> bool {
-        self.count() > count && self.pages.values().filter(|it| !it.is_doubted).count() > count
+    /// How many no test has refused yet.
+    pub fn untested(&self) -> usize {
+        self.pages.values().filter(|it| !it.is_doubted).count()
     }
 
     pub fn has_pages(&self) -> bool {

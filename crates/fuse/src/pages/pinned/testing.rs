@@ -172,17 +172,26 @@ impl Pins {
 
     /// For a test that has failed, maybe at a page that `MADV_REMOVE` took and a new fault keeps locked. That fault can be
     /// waiting for a drop, and the drop for our turn. So such pages are left out, and the wait for the others has a bound.
+    /// Any of those can go the same way before we come to it, and we then begin again without it.
     fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<Stowed>) -> References {
-        let tested = self.try_with(ino, Suspects::in_test).unwrap_or_default();
-        let unfilled = self.testing.with_tester(Some(TEST_PATIENCE), |it| it.unfilled(twin, tested.clone()));
-        let unfilled = BTreeSet::from_iter(unfilled.unwrap_or_default().into_iter().flatten());
-        let pages = Vec::from_iter(tested.iter().cloned().flatten().filter(|page| !unfilled.contains(page)));
-        let (pins, twin, (give, taken)) = (self.clone(), twin.clone(), std::sync::mpsc::channel());
-        self.node
-            .env()
-            .spawn_blocking(Box::new(move || drop(give.send(pins.take_references(ino, &twin, &pages)))));
+        const STEPS: u32 = 16;
+        let mut wanted = self.try_with(ino, Suspects::in_test).unwrap_or_default();
+        let ((give, given), mut taken) = (std::sync::mpsc::channel(), None);
         // In steps, of which a pause of this process uses up only one.
-        let taken = (0..16).find_map(|_| taken.recv_timeout(TEST_PATIENCE / 16).ok());
+        let (mut tried, mut steps_left) = (None, STEPS);
+        while taken.is_none() && steps_left > 0 {
+            let unfilled =
+                self.testing.with_tester(Some(TEST_PATIENCE), |it| it.unfilled(twin, wanted.clone()));
+            unfilled.unwrap_or_default().into_iter().for_each(|run| wanted.remove(run));
+            if tried.replace(wanted.clone()).as_ref() != Some(&wanted) {
+                let (pins, twin, give) = (self.clone(), twin.clone(), give.clone());
+                let pages = Vec::from_iter(wanted.iter().cloned().flatten());
+                let take = move || drop(give.send(pins.take_references(ino, &twin, &pages)));
+                self.node.env().spawn_blocking(Box::new(take));
+                steps_left = STEPS;
+            }
+            (taken, steps_left) = (given.recv_timeout(TEST_PATIENCE / STEPS).ok(), steps_left - 1);
+        }
         self.try_with(ino, Suspects::end_notice);
         if taken.is_none() && self.try_with(ino, Suspects::in_test).is_some_and(|left| !left.is_empty()) {
             self.lose_sight(ino, "its pages couldn't be taken back after a test");
