@@ -598,6 +598,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [A mount of its own for NFS](decisions/a-mount-for-nfs.md)
 - [A backup moves on, and remembers its exceptions](decisions/backups-with-exceptions.md)
 - [Commits in the order of the calls](decisions/commits-in-the-order-of-calls.md)
+- [Contradictions in the promises](decisions/contradictions-in-the-promises.md)
 - [Backup, in release 0.2.0](measurements/backup-0.2.0.md)
 - [The main job on one machine, `0600fe7b` against `8380c8e1`](measurements/what-the-fixes-of-0.3.0-cost.md)
 
@@ -607,6 +608,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [D3: a paused node's running program was overwritten](bugs/D3-running-program-overwritten.md)
 - [D21: `prune` on an old copy broke the original](bugs/D21-prune-on-an-old-copy.md)
 - [D30 to D35: limits that are losses, wrong answers or errors (open)](bugs/D30-D35-limits-that-are-bugs.md)
+- [D35: a description's lock got a false `EDEADLK`](bugs/D35-description-locks-and-deadlock.md)
 - [F101: a page of one file turned up in another](bugs/F101-a-page-of-another-file.md)
 - [F102: a symbolic link led to a directory's former parent](bugs/F102-link-to-a-former-parent.md)
 - [F103: two processes held one exclusive lock](bugs/F103-two-holders-of-one-lock.md)
@@ -617,14 +619,21 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F108: `chattr +i` was lost after `syncfs`](bugs/F108-immutable-flag-unsaved.md)
 - [F109: an earlier sync took the error of a lost read](bugs/F109-sync-after-a-failed-rescue.md)
 - [F111: two nodes won one rename, on mounts that had been moved](bugs/F111-rename-wins-twice.md)
+- [F112: a mount vanished when another node renamed a directory above it](bugs/F112-mount-beneath-a-renamed-directory.md)
 - [F113: a job with 32 MiB of memory was killed for storing to a mapping](bugs/F113-job-killed-for-its-stores.md)
 - [F114: a stranger's write left a set-group-ID bit](bugs/F114-write-leaves-set-group-id.md)
 - [F115: an unseen caller's unlock was refused](bugs/F115-unseen-unlock-refused.md)
-- [F117: `rsync` lifts a user's seal](bugs/F117-rsync-lifts-a-users-seal.md)
+- [F116: `msync` gave `EIO` beside `MADV_REMOVE`](bugs/F116-remove-beside-a-test.md)
+- [F117: `rsync` lifted a user's seal](bugs/F117-rsync-lifts-a-users-seal.md)
 - [F118: a limit on processes ended a mount, or left stale answers](bugs/F118-limit-on-processes.md)
 - [F119: a store that couldn't be written back was lost without a word](bugs/F119-failed-write-back-unreported.md)
 - [F120: a passing read error ended a mount](bugs/F120-failed-read-ends-a-mount.md)
-- [F121: a failed read loses a notice](bugs/F121-failed-read-loses-a-notice.md)
+- [F121: a failed read lost a notice](bugs/F121-failed-read-loses-a-notice.md)
+- [F122: a `chmod` by path and a `rename` of that path both succeeded (the test was wrong)](bugs/F122-chmod-and-rename-both-succeed.md)
+- [F123: a local rename unmounted what was beneath the directory](bugs/F123-own-lookup-unmounted-a-mask.md)
+- [F130: after a failed read, `..` led to a former parent](bugs/F130-failed-read-leads-to-a-former-parent.md)
+- [F131: `chown`, `chmod` and `fallocate` gave `EIO` after they had taken effect](bugs/F131-call-fails-after-taking-effect.md)
+- [F150: a sync of one file doesn't save stores to another's mapping (open)](bugs/F150-sync-of-another-file.md)
 - [F201: a search saw two nodes' moves out of order](bugs/F201-a-search-saw-moves-out-of-order.md)
 - [F202: a search showed what `chmod` had closed](bugs/F202-a-search-showed-what-chmod-had-closed.md)
 - [F203: `@mtime` missed a busy directory](bugs/F203-a-search-missed-a-busy-directory.md)
@@ -632,15 +641,19 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F205: `du` and `changes` ignored a timeout](bugs/F205-totals-ignored-a-timeout.md)
 - [F206: quotas were wrong while a store was down](bugs/F206-quotas-during-a-store-outage.md)
 - [F207: standbys deposed one another without end](bugs/F207-election-on-slow-disks.md)
+- [F208: stores to a shared mapping passed the backlog's hard limit](bugs/F208-stores-passed-the-backlog.md)
 - [F209: a one-way cut from a lock server held others up](bugs/F209-mute-connection-to-a-lock-server.md)
-- [F211: a search misses files in a user namespace](bugs/F211-search-in-a-user-namespace.md)
-- [F212: the backlog stops reads beside a mapping](bugs/F212-backlog-stops-reads.md)
+- [F210: a full host stopped the cluster](bugs/F210-a-full-host-stopped-the-cluster.md)
+- [F211: a search missed files in a user namespace](bugs/F211-search-in-a-user-namespace.md)
+- [F212: the backlog stopped reads beside a mapping](bugs/F212-backlog-stops-reads.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
 - [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)
 - [F304: a repair ended the mount of a paused node](bugs/F304-a-repair-ends-a-paused-mount.md)
+- [F305: staging a file cost a paused node its own work](bugs/F305-staging-ended-a-paused-mount.md)
 - [F306: a node that was back was closed while the disk stalled](bugs/F306-returned-node-closed-in-a-stall.md)
 - [F307: a store's restart ended a paused node](bugs/F307-store-restart-moves-the-locks.md)
+- [F308: a store that only the servers reached cost a node its work](bugs/F308-a-store-that-only-the-servers-reach.md)
 - [F309: a pause ended a mount that had 14 MiB of dirty pages](bugs/F309-pause-with-dirty-pages.md)
 - [F401: a paused node missed a repair, and stopped merging for good](bugs/F401-a-paused-node-misses-a-repair.md)
 - [F402: a snapshot kept damage that had passed](bugs/F402-a-snapshot-keeps-passing-damage.md)
@@ -661,6 +674,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F417: a follower missed a store to a mapping](bugs/F417-a-follower-missed-a-mapped-store.md)
 - [F418: a spent quota or a full volume stopped a repair too late](bugs/F418-a-full-volume-stops-a-repair.md)
 - [F419: a repair's list named the wrong `lost+found`](bugs/F419-the-wrong-lost-and-found.md)
+- [F421: a repair ends every follower (open)](bugs/F421-a-repair-ends-followers.md)
 - [F501: an interrupted backup had neither version of a file](bugs/F501-backup-with-neither-version.md)
 - [F502: a backup of a drill's copy emptied the true backup](bugs/F502-drill-empties-the-backup.md)
 - [F503: a plain backup removed a foreign file](bugs/F503-plain-backup-removes-a-foreign-file.md)
@@ -675,6 +689,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F512: a deep tree made a backup take gigabytes](bugs/F512-deep-tree-swells-a-backup.md)
 - [F513: two backups ran at once onto a Shoal volume](bugs/F513-two-backups-onto-shoal.md)
 - [F514: holes in the mended backup](bugs/F514-holes-in-the-new-backup.md)
+- [F516: a backup still dropped some of what a restore had taken](bugs/F516-backup-after-a-restore.md)
+- [F517: holes in the fixes of F516 and F508](bugs/F517-holes-in-keeping-lost-files.md)
 - [F601: swapping an added disk at the same address ended every server](bugs/F601-a-new-disk-at-a-removed-disks-address.md)
 - [F602: the volume synced to a store that was started with `--copy`](bugs/F602-the-volume-wrote-to-a-declared-copy.md)
 - [F603: a moved volume went on writing to the former added image](bugs/F603-a-moved-volume-wrote-to-the-former-image.md)
@@ -694,6 +710,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F617: `claim latest` took an old copy of an earlier release's image](bugs/F617-an-old-copy-of-an-earlier-releases-image.md)
 - [F618: half a copy of a device or an image was served](bugs/F618-half-a-copy-was-served.md)
 - [F619: claims that were given at once split a copy](bugs/F619-two-claims-split-a-copy.md)
+- [F620: `shoal up` couldn't restore a backup from before a disk's removal](bugs/F620-up-could-not-restore-from-before-a-removal.md)
 - [F701: `prune` deleted the objects of files that damage had taken](bugs/F701-prune-deletes-what-damage-took.md)
 - [F702: `prune` trusted a version's id](bugs/F702-prune-trusts-a-version-id.md)
 - [F703: `check --data` called a volume clean whose released data was gone](bugs/F703-check-calls-a-lost-object-clean.md)
@@ -702,12 +719,18 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F706: `release` and `stage` waited again for each file](bugs/F706-each-file-waits-again.md)
 - [F707: `release` failed on slow links and locked buckets](bugs/F707-slow-links-and-locked-buckets.md)
 - [F708: `stage FILE` needed the right to list its directory](bugs/F708-stage-needs-the-directory.md)
+- [F709: `check` called a volume damaged beside `prune`](bugs/F709-check-beside-prune.md)
+- [F730: `check` fails on a mount of 0.2.0 that has released files (open)](bugs/F730-check-of-an-old-mount.md)
 - [F801: Python ended with 0, and without its last sync](bugs/F801-python-skips-its-last-sync.md)
 - [F802: `shoal run` ignored a mount's `sync` option](bugs/F802-run-ignores-sync.md)
 - [F803: rings passed quotas](bugs/F803-rings-pass-quotas.md)
+- [F804: a tree's quota missed files with many links, and trees that moved](bugs/F804-quotas-miss-links-and-moves.md)
+- [F805: at a quota, `cp` over a file left it empty](bugs/F805-overwriting-at-a-quota.md)
 - [F806: a ring gave a directory away unannounced](bugs/F806-ring-gives-a-directory.md)
 - [F807: a closed pipe turned any command into a success](bugs/F807-closed-pipe-hides-a-failure.md)
 - [F808: a read-only mount deleted snapshots and lifted quotas](bugs/F808-read-only-mount-changes.md)
+- [F809: a user's `shoal du` was short without a word](bugs/F809-du-is-silently-short.md)
+- [F810: Python lost a change at Ctrl-C, and opened the wrong directory of a snapshot](bugs/F810-python-changes-and-snapshots.md)
 - [F811: Python's tables misjudged numbers](bugs/F811-numbers-in-python-tables.md)
 - [F812: import misread numbers, dates, quotes and its own export](bugs/F812-import-misreads-manifests.md)
 - [F813: import let an earlier row win, stopped half done, or tagged another file](bugs/F813-import-in-the-wrong-order.md)
@@ -715,26 +738,42 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F815: a mistyped path became a tag, and a size was rounded](bugs/F815-mistyped-path-and-rounded-size.md)
 - [F816: import failed beside any rename, or after a lazy unmount](bugs/F816-import-fails-for-no-cause.md)
 - [F817: `shoal tag` grew without end on input with no newline](bugs/F817-endless-name.md)
+- [F820: import misread a thousands comma, an address and ten spellings of dates](bugs/F820-import-misreads-more-cells.md)
+- [F823: an outer quota forgot the files of an inner tree that had ended](bugs/F823-outer-quota-forgets-an-inner-tree.md)
 - [F901: an NFS client's synced rename was undone](bugs/F901-nfs-rename-lost.md)
 - [F902: a lock was reclaimed over another node's update](bugs/F902-nfs-lock-reclaimed.md)
 - [F903: an SMB client's `fsync` succeeded after its writes were lost](bugs/F903-smb-sync-after-lost-writes.md)
 - [F904: NFS clients got past ACLs](bugs/F904-nfs-ignores-acls.md)
 - [F905: a listing by NFS ended early, with exit code 0](bugs/F905-nfs-listing-ends-early.md)
 - [F906: NFS clients never saw new snapshots](bugs/F906-nfs-never-sees-new-snapshots.md)
+- [F907: after a restore, an old file handle opened another file](bugs/F907-old-handle-opens-another-file.md)
 - [F908: a stopped mount was exported as empty](bugs/F908-stopped-mount-exported-as-empty.md)
+- [F909: by SMB, listings were short and an open file's time was old (partly open)](bugs/F909-smb-listings-and-times.md)
+- [F910: a node's `flock` bound neither NFS nor SMB clients](bugs/F910-flock-does-not-bind-clients.md)
+- [F911: Ganesha kept closed files open, and Samba stayed in a dead mount](bugs/F911-gateways-keep-descriptors.md)
+- [F912: a listing by NFS failed beside a replaced symbolic link](bugs/F912-nfs-listing-beside-a-replaced-link.md)
+- [F920: after Samba restarts, a client carries on under a lock that it has lost (open)](bugs/F920-smb-lock-retaken.md)
+- [F921: `chmod o+r` by NFS lifted an ACL's denial](bugs/F921-chmod-by-nfs-lifts-a-denial.md)
+- [F922: an NFS client kept old bytes of a file that was dated in the future](bugs/F922-nfs-stale-behind-a-future-mtime.md)
+- [F923: by NFS, a file that couldn't be written couldn't be locked](bugs/F923-nfs-cant-lock-an-unwritable-file.md)
+- [F924: an SMB client was told that a dead mount's files didn't exist](bugs/F924-smb-says-files-are-gone.md)
+- [F930: by NFS, `.snapshots` was listed as empty](bugs/F930-nfs-listing-of-snapshots.md)
+- [H601: the status didn't say that a disk is old](bugs/H601-status-beside-an-old-added-disk.md)
 - [H660: `ENOSPC` with room free, after a removal](bugs/H660-room-missing-after-a-removal.md)
+- [H661: a full link fenced healthy nodes](bugs/H661-a-full-link-fenced-healthy-nodes.md)
 - [H662: a real-time thread spun on a lesser one](bugs/H662-real-time-thread-spins.md)
 - [L670: damage in a middle level blocks the root, and a repair resets directories (open)](bugs/L670-damage-in-a-middle-level.md)
 - [T1: one change of a directory's group could fail a call twice](bugs/T1-one-change-cost-two-tries.md)
 - [T6: three trials that were loosened](bugs/T6-trials-that-were-loosened.md)
-- [U4: a node releases files to a bucket that no other node reads (open)](bugs/U4-release-to-another-bucket.md)
+- [U4: a node released files to a bucket that no other node reads](bugs/U4-release-to-another-bucket.md)
 - [U5: features that turn themselves on before `shoal upgrade` (not shown)](bugs/U5-features-before-an-upgrade.md)
-- [U7: a rotten backup is called equal, and a deleted snapshot returns (open)](bugs/U7-rotten-backups-and-returning-snapshots.md)
-- [U8: programs write to the bare directory after a waiting mount is stopped (open)](bugs/U8-writes-beneath-a-waiting-mount.md)
-- [U9: a firewall before a warden's port leaves mapped pages stale (open)](bugs/U9-warden-behind-a-firewall.md)
+- [U6: a removal didn't say that it waits for damaged metadata](bugs/U6-a-removal-was-silent-about-damage.md)
+- [U7: a rotten backup is called equal, and a deleted snapshot returns (the first is open)](bugs/U7-rotten-backups-and-returning-snapshots.md)
+- [U8: programs wrote to the bare directory of a waiting mount](bugs/U8-writes-beneath-a-waiting-mount.md)
+- [U9: a firewall before a warden's port leaves mapped pages stale](bugs/U9-warden-behind-a-firewall.md)
 - [U10: four suspected leaks (open, from reading only)](bugs/U10-revocations-and-security-modules.md)
-- [U14: `shoal run` misses a umask that is set by a raw system call (open)](bugs/U14-raw-umask.md)
-- [U18: a copy by NFS drops tags without a word (open)](bugs/U18-copy-by-nfs-drops-tags.md)
-- [U19: a class of characters finds nothing, and `@offline` is text (open)](bugs/U19-classes-in-names-and-offline-as-text.md)
+- [U14: `shoal run` missed a umask that was set by a raw system call](bugs/U14-raw-umask.md)
+- [U18: a copy by NFS or SMB drops or changes tags without a word (open)](bugs/U18-copy-by-nfs-drops-tags.md)
+- [U19: a class of characters found nothing, and `@offline` was text](bugs/U19-classes-in-names-and-offline-as-text.md)
 - [U20: a mutex in a file that two nodes map never wakes its waiter (open)](bugs/U20-a-mutex-on-two-nodes.md)
-- [W670: `release` doesn't always refuse a file that is mapped for writing (open)](bugs/W670-release-of-a-mapped-file.md)
+- [W670: `release` didn't always refuse a file that is mapped for writing (partly open)](bugs/W670-release-of-a-mapped-file.md)

@@ -12,6 +12,8 @@ An independent attempt to break them found these. Those with a star were caused 
 | `backup-by-a-mount-for-nfs-loses-a-mode`\* | Such a mount narrows modes | It is refused |
 | `put-back-backup-keeps-a-stale-flag`\*, `backup-through-an-old-mount-disowns-marks`\* | Marks were only ever added, and one that 0.2.0 couldn't explain was a stranger's | They are removed too, and never count as a stranger's |
 
+**Not reproduced.** One of 637 random backups, with 458 kills, took its own file for a stranger's after a kill and the deletion of its snapshots.
+
 **Wrong guess.** We took "a new `ctime`" for "written", for the second time: see F514.
 
 ## F518, which is open

@@ -81,8 +81,6 @@ pub struct Status {
 pub struct Lineage {
     /// The id of the claimed copy that this is.
     pub copy: Option<u64>,
-    /// It changes with each claim. `None` for a first disk that keeps no roster, or hasn't said yet.
-    pub claims: Option<u64>,
     /// How many have begun.
     pub repairs: u64,
 }

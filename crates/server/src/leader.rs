@@ -248,7 +248,6 @@ impl Leader {
             trouble: Default::default(),
         });
         let reporter = Arc::new(Reporter {
-            claims: Default::default(),
             remover,
             env: env.clone(),
             settings: settings.clone(),
@@ -362,9 +361,6 @@ impl Leader {
         stop: impl Future<Output = ()>,
     ) -> Result<Ending> {
         let Self { parts, writer, superblock, rewrite_checkpoint, beating } = self;
-        if witness.is_none() {
-            parts.reporter.claims.get_or_init(|| None);
-        }
         let Parts {
             env,
             settings,

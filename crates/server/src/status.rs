@@ -41,8 +41,6 @@ pub struct Reporter {
     pub scrubber: Arc<Scrubber>,
     pub remover: Arc<crate::removal::Remover>,
     pub peers: Arc<Peers>,
-    /// See [`Lineage::claims`]. No leader outlasts a claim.
-    pub claims: std::sync::OnceLock<Option<u64>>,
 }
 
 /// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
@@ -53,17 +51,7 @@ pub async fn traffic(reporter: &Reporter) -> Vec<Option<Traffic>> {
         .map(|disk| reporter.env.timeout(reporter.settings.heartbeat, disk.traffic()));
     reporter.probes.start();
     let probed = reporter.env.timeout(reporter.settings.heartbeat, reporter.probes.until_answered());
-    let claims = async {
-        let roll_call = || {
-            reporter.env.timeout(reporter.settings.heartbeat, reporter.prompt_volume.arbiter().attend(None))
-        };
-        if reporter.claims.get().is_none()
-            && let Ok(Ok(call)) = roll_call().await
-        {
-            reporter.claims.get_or_init(|| call.map(|call| call.roster.timeline));
-        }
-    };
-    let (answers, ..) = futures::join!(join_all(asked), probed, claims);
+    let (answers, _) = futures::join!(join_all(asked), probed);
     answers.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
 }
 
@@ -120,7 +108,6 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         committed: published.tally.all,
         lineage: shoal_format::release::Since(Lineage {
             copy: reporter.prompt_volume.arbiter().copy().map(|copy| copy.id),
-            claims: reporter.claims.get().copied().flatten(),
             repairs: published.state.features.repairs(),
         }),
         volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),

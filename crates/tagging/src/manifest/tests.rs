@@ -85,4 +85,5 @@ fn options_settle_what_is_in_doubt_and_text_stays_text() {
     let plain =
         read(&b"path;a;b;c;d\nf;007;10.100.200.100;2024-03-01;1.250\ng;;;;0.125\n"[..], Cells::BySeparator);
     assert_eq!(plain.unwrap(), "f a=007 b=10.100.200.100 c=2024-03-01 d=1.250|g d=0.125|");
+    assert!(read(&b"path;d;e\nf;1.250;0.125\n"[..], Cells::BySeparator).is_err());
 }
