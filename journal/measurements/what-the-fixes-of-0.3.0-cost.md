@@ -15,3 +15,17 @@ Two release builds without link-time optimisation ran alternately, three times e
 | | `8380c8e1` | 5.50, 5.67, 6.03 | 67, 64, 73 | 293, 282, 263 | 225, 231, 332 |
 
 **A wrong guess.** We expected [the loss of real-time priority](../bugs/H662-real-time-thread-spins.md) to slow searches. No change was measured by itself, so we don't know which one sped them up. The runs are short.
+
+## Again, against `d3c2cd8f`
+
+By the same method, with `--via mount` too. All 18 runs exited with 0, which takes right answers and a clean check.
+A mount's median sync takes 32 ms where it took 11, and `shoal run` makes 5% fewer files. Since the runs above, the leader has begun to flush its note before it acknowledges a batch (D30). That is the likely cause, but it wasn't measured by itself.
+
+| Writers | Build | Thousands of files a second | Sync p50, ms | Search p99, ms | Read p99, ms |
+|---|---|---|---|---|---|
+| Mounts | `0600fe7b` | 34, 39, 39 | 14, 11, 11 | 119, 58, 56 | 138, 155, 125 |
+| | `d3c2cd8f` | 42, 45, 46 | 34, 32, 32 | 89, 87, 76 | 218, 208, 185 |
+| `shoal run` | `0600fe7b` | 198, 242, 249 | 50, 30, 33 | 297, 168, 167 | 765, 418, 387 |
+| | `d3c2cd8f` | 186, 232, 231 | 65, 57, 57 | 153, 122, 126 | 693, 550, 676 |
+| Library | `0600fe7b` | 460, 563, 560 | 71, 63, 69 | 158, 70, 100 | 352, 324, 147 |
+| | `d3c2cd8f` | 568, 618, 659 | 50, 47, 47 | 60, 65, 58 | 640, 237, 319 |
