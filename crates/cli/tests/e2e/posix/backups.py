@@ -134,7 +134,7 @@ def a_destination_with_anything_else_is_refused_and_a_failure_is_never_success()
 
 def back_up_beside_exceptions(make):
     """Nobody removes the strays, so each run has exceptions, which the moves carry about."""
-    sh(f"truncate -s 400M image; {make} image; mkdir disk; mount -o loop image disk")
+    sh(f"truncate -s 400M image; {make} image; mkdir disk; device=$(losetup --find --show image); mount $device disk; losetup -d $device")
     rng, dest, strays = chance(), "disk/copy", set()
 
     def change(steps):
@@ -185,7 +185,7 @@ def strays_and_failures_hold_up_no_other_file_on_btrfs():
 
 
 def deletions_make_room_on_a_full_destination():
-    sh("truncate -s 32M image; mkfs.ext4 -q image; mkdir disk; mount -o loop image disk")
+    sh("truncate -s 32M image; mkfs.ext4 -q image; mkdir disk; device=$(losetup --find --show image); mount $device disk; losetup -d $device")
     try:
         for name in "first", "second":
             sh(f"rm -f {A}/*")
