@@ -9,6 +9,8 @@ While a host has less room than the volume holds, every freed piece is discarded
 
 Capping the disk's size when it is made would have been simpler. But the host's room changes, and the default size is part of the interface.
 
+**A wrong guess.** At first all that left the pool was charged to the host. That includes what a settlement moves to the free tree, so a new volume was full for a few seconds, and refused snapshots.
+
 **Test.** `full-host-stops-the-cluster`.
 
 **The cost.** With several hosts, one that is full fills the volume. Small pieces that were freed earlier still take room on the host, and don't count as free. The first `ENOSPC` can take ten seconds.

@@ -21,6 +21,8 @@ use shoal_node::{Error, Node, Result};
 use crate::control::Delay;
 
 const BEGIN: &[u8] = b"system.shoal.chore.begin";
+/// The same, at a directory that the path leads through.
+const PASS: &[u8] = b"system.shoal.chore.pass";
 const END: &[u8] = b"system.shoal.chore.end";
 /// Its value says whom a chore waits for.
 const WHY: &[u8] = b"system.shoal.chore.why";
@@ -36,6 +38,10 @@ pub async fn sparing<T>(env: &Env, thread: u32, request: impl Future<Output = Re
     if DECLARED.read().get(&thread).is_none_or(|until| *until < env.now()) {
         return request.await;
     }
+    guess(request).await
+}
+
+async fn guess<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
     // After any other error from a lookup, the kernel drops the name and the mounts beneath it.
     shoal_node::as_guess(request)
         .await
@@ -43,14 +49,21 @@ pub async fn sparing<T>(env: &Env, thread: u32, request: impl Future<Output = Re
 }
 
 pub fn is_attribute(name: &[u8]) -> bool {
-    [BEGIN, END, WHY].contains(&name)
+    [BEGIN, PASS, END, WHY].contains(&name)
 }
 
-pub async fn answer(node: &Node, thread: u32, attribute: &[u8]) -> Result<Vec<u8>> {
+pub async fn answer(node: &Node, thread: u32, dir: shoal_format::Ino, attribute: &[u8]) -> Result<Vec<u8>> {
     match attribute {
-        // Its requests can't be told from those of programs, so it goes on only while no node is silent.
-        BEGIN if thread == 0 => node.have_all_answered().await?.then_some(()).ok_or(Error::Interrupted)?,
-        BEGIN => {
+        // Its requests can't be told from those of programs. So we get the lock for it, or if it will follow another name,
+        // let it go on only while no node is silent. One that is merely slow to commit loses nothing by it.
+        BEGIN if thread == 0 => _ = guess(node.stat(dir)).await?,
+        PASS if thread == 0 => {
+            let asking = node.env().timeout(2 * node.settings().longest_silence(), node.have_all_answered());
+            if !matches!(asking.await, Ok(Ok(true))) && !node.whom_chores_await().await?.is_empty() {
+                return Err(Error::Interrupted);
+            }
+        }
+        BEGIN | PASS => {
             let (declared, now) = (&mut *DECLARED.write(), node.env().now());
             declared.retain(|_, until| now <= *until);
             declared.insert(thread, now + node.settings().absence_timeout);
@@ -87,7 +100,7 @@ impl Declaration {
             }
             let dir = rustix::fs::open(&at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
             let was_inside = is_inside;
-            is_inside = match read(&dir, BEGIN) {
+            is_inside = match read(&dir, if at == whole { BEGIN } else { PASS }) {
                 Err(Errno::INTR) => {
                     self.0.push(dir);
                     return Err(Errno::INTR);

@@ -122,7 +122,7 @@ impl Parked {
             }
         };
         if !members.hears_warden_of(who) {
-            leading.during(&members, members.hear_warden(who, reader, outbox, delivery)).await;
+            leading.during(&members, members.hear_warden(who, reader, outbox, delivery, true)).await;
         }
         Ok(())
     }

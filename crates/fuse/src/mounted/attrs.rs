@@ -166,7 +166,7 @@ impl Mounted {
 
     pub async fn get_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         if crate::chores::is_attribute(name) {
-            return Box::pin(crate::chores::answer(&self.node, asker.thread, name)).await;
+            return Box::pin(crate::chores::answer(&self.node, asker.thread, ino, name)).await;
         }
         if name == crate::VOLUME_XATTR.to_bytes() {
             return Ok(self.terms.options.volume.clone().into());

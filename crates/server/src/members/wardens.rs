@@ -62,6 +62,8 @@ struct Line {
     cleared: AtomicU64,
     /// Its machine has long owed us an acknowledgement.
     is_unreachable: AtomicBool,
+    /// It was made while we stood by, and may have died unnoticed. So we dial the port as well.
+    is_inherited: bool,
 }
 
 /// Names a node's present silence. An answer holds until it is heard again, and so gets another lease.
@@ -81,12 +83,11 @@ impl Wardens {
 
     /// For a node whose lease is over.
     pub fn lingers(&self, who: Incarnation, seat: &Seat) -> bool {
-        let lingers = |line: &Arc<Line>| {
+        let may_be_there = self.sought.lock().get(&who) == Some(&true);
+        self.lines.lock().get(&who).map_or(may_be_there, |line| {
             line.cleared.load(Ordering::Relaxed) != question(seat)
-                && !line.is_unreachable.load(Ordering::Relaxed)
-        };
-        let by_line = self.lines.lock().get(&who).map(lingers);
-        by_line.unwrap_or_else(|| self.sought.lock().get(&who) == Some(&true))
+                && (!line.is_unreachable.load(Ordering::Relaxed) || line.is_inherited && may_be_there)
+        })
     }
 }
 
@@ -102,8 +103,8 @@ impl Drop for Connected<'_> {
 struct Listed<'a>(&'a Wardens, Incarnation, Arc<Line>);
 
 impl<'a> Listed<'a> {
-    fn new(wardens: &'a Wardens, who: Incarnation) -> Self {
-        let line = Arc::<Line>::default();
+    fn new(wardens: &'a Wardens, who: Incarnation, is_inherited: bool) -> Self {
+        let line = Arc::new(Line { is_inherited, ..Line::default() });
         wardens.lines.lock().insert(who, line.clone());
         wardens.gone.lock().remove(&who);
         Self(wardens, who, line)
@@ -169,9 +170,10 @@ impl Members {
         mut reader: FrameReader,
         outbox: Outbox,
         delivery: Delivery,
+        is_inherited: bool,
     ) -> io::Result<()> {
         self.note_sign_of_life(who);
-        let listed = Listed::new(&self.wardens, who);
+        let listed = Listed::new(&self.wardens, who, is_inherited);
         let line = &listed.2;
         let listening = async {
             loop {
@@ -220,7 +222,7 @@ impl Members {
             last_acknowledged = self.is_acknowledged(who).then(|| env.now()).or(last_acknowledged);
             let is_unguarded = last_acknowledged.is_some_and(|last| env.now() - last < patience / 2)
                 && !self.wardens.leaving.lock().contains(&who);
-            if self.wardens.lines.lock().contains_key(&who) {
+            if self.wardens.lines.lock().get(&who).is_some_and(|line| !line.is_inherited) {
                 note(true);
             } else if self.wardens.gone.lock().contains(&who) {
                 note(false);
@@ -265,7 +267,7 @@ impl Members {
             if volume != self.volume.id() || !matches!(purpose, Purpose::Warden(of) if of == who) {
                 return Err(broken("another mount's warden has that port now"));
             }
-            self.hear_warden(who, reader, outbox, delivery).await
+            self.hear_warden(who, reader, outbox, delivery, false).await
         };
         futures::try_join!(talking, writing).map(drop)
     }

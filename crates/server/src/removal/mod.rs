@@ -91,7 +91,8 @@ impl Remover {
     }
 
     fn check_can_leave(&self, disk: usize) -> Result<(), String> {
-        let budget = self.allocator.budget();
+        // This compares the disks' nominal sizes.
+        let budget = crate::space::Budget { host: None, ..self.allocator.budget() };
         let state = &self.published.read().state;
         if !state.features.has(RELEASE) {
             return Err("the volume is as an earlier release left it; run `shoal upgrade` first".into());

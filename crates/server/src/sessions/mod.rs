@@ -115,7 +115,7 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
                     .run(reader)
                     .await
             }
-            Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery).await,
+            Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery, false).await,
             Some(Peer::LockServer(address)) => {
                 parts.spreader.offer(address, reader, outbox);
                 Ok(())

@@ -48,7 +48,16 @@ impl Hosts {
 pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) -> Result<()> {
     allocator.state.lock().hosts.spent = 0;
     let (granted, _) = allocator.journal.ahead(|accounts| accounts.granted.bytes());
-    let rooms = try_join_all(Vec::from_iter(volume.disks().map(|disk| disk.host_room()))).await?;
+    // Nothing more is put on a disk that is leaving, and its full host may be why it is.
+    let leaving = allocator.leaving();
+    let asks = Vec::from_iter(
+        volume
+            .disks()
+            .enumerate()
+            .filter(|(index, _)| Some(*index) != leaving)
+            .map(|(_, disk)| disk.host_room()),
+    );
+    let rooms = try_join_all(asks).await?;
     let sizes = allocator.journal.sizes();
     let (used, hosts) =
         (sizes.volume.saturating_sub(sizes.free + granted), &mut allocator.state.lock().hosts);

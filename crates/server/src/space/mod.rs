@@ -410,11 +410,13 @@ impl Loan {
     /// The same, but the record is only queued.
     pub async fn pledge(&self, used: &ExtentSet, record: Record) -> Result<Ticket, Refusal> {
         let allocator @ Allocator { env, journal, .. } = &*self.allocator;
+        // A settlement also takes out of the pool what it only moves to the free tree.
+        let granted = if matches!(record, Record::SpaceGranted { .. }) { used.bytes() } else { 0 };
         let ((), ticket) = journal.enqueue(record, |_| ()).await?;
         self.taken.lock().remove_all(used);
         env.marks().add(Mark::BytesReused, allocator.state.lock().pool.count_reuse(used));
         allocator.state.lock().fragments.forget(used);
-        allocator.state.lock().hosts.spend(used.bytes());
+        allocator.state.lock().hosts.spend(granted);
         Ok(ticket)
     }
 }
