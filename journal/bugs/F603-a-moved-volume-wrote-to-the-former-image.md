@@ -17,3 +17,5 @@
 **Fix.** Recording the founders' addresses, our first idea, would still miss a store that is down during the claim. But a copy has a boot, or on Ceph a branch, that its original never had. So the claim leaves with the first disk a note of each further disk's progress, and servers hold the disks to that until a leader has written its own. It is in the store's state, or the image's record, and 0.2.0 passes over both.
 
 **Cost.** One more round trip when a server starts or takes the lead.
+
+**On Ceph that note outlasted a rollback,** an independent test of the fix found, and refused images that 0.2.0 had restored from the same snapshots. The leader now removes it with each batch (`ceph-restore-by-the-last-release-is-refused`).

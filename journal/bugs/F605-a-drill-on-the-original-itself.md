@@ -19,3 +19,5 @@
 **Test.** The trials `drill-on-the-originals-device` and `drill-on-the-last-releases-cluster`.
 
 **Still open, and no fix is possible:** a store that is started by hand on a second path to a disk that only 0.2.0 has served (`drill-on-the-last-releases-directory`). No byte of that disk or its witnesses says where it was, and a snapshot has the same inodes and times. Refusing all such disks would refuse every backup from 0.2.0.
+
+That comparison at first refused a directory that was moved, with a link left at its old path. An independent test of the fix found it (`moved-cluster-behind-a-link`).

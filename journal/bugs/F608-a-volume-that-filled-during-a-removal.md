@@ -19,3 +19,5 @@
 **Test.** The trial `removal-cant-use-the-room-kept-for-it`.
 
 **Cost.** During a removal, files get up to 256 MiB less.
+
+**The last megabyte,** an independent test of that fix found, could still stay. The checkpoints' areas left only while files had room (`emptying-a-full-volumes-disk-never-ends`). They now follow the same rule. That rule also waits for room on a sparse disk's host, which a review of the code showed that borrowing would pass by; this has no trial.

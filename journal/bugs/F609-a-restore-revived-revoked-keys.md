@@ -19,3 +19,5 @@
 **Test.** The trial `revoke-misses-a-later-key-on-new-machines`.
 
 **Cost.** On such a volume, scripts must revoke by id.
+
+**While a backup was still closed,** an independent test of that fix found, a revoked key could read it and even claim it. Witnesses read their revocations only as they signed. They now do so from their first report, and pass them to the store (`restored-store-admits-a-revoked-key`).

@@ -17,3 +17,5 @@
 **Fix.** The store refuses other machines' keys until the first has answered, and says why. It also asks at each address in its configuration, or a moved first disk would leave nobody able to lead. It took any disk of the volume for the first, itself included; now it looks at the label.
 
 **Cost.** If the first store moves while a further one is down, that needs the new address under `stores`, or a leader with the cluster's key.
+
+**After a rolling upgrade,** an independent test of that fix found, the store never asked. The leader gave it the first store's address only once, while it was still of 0.2.0. It now does so after each restart (`upgraded-store-admits-a-revoked-key`).

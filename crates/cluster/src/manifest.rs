@@ -154,7 +154,7 @@ impl Site {
 
     /// Whether `file`, in a copy at `dir`, is the very one that the original has.
     pub fn shares(&self, dir: &Path, file: &Path) -> bool {
-        let original = self.path.as_ref().map(Path::new).filter(|original| *original != dir);
+        let original = self.path.as_ref().and_then(|path| fs::canonicalize(path).ok()).filter(|it| it != dir);
         let theirs = original.zip(file.strip_prefix(dir).ok()).map(|(original, rest)| original.join(rest));
         theirs.and_then(|it| identity::of(&it).ok()).is_some_and(|it| identity::of(file).ok() == Some(it))
     }

@@ -55,7 +55,8 @@ impl KeyKeeper {
         if !self.env.has_keys() {
             revocations.until_more_than(0).await;
         }
-        let disks = || Vec::from_iter(self.volume.labels().copied());
+        // A store that restarts is told again, since it may have been of a release that couldn't be.
+        let disks = || Vec::from_iter(self.volume.disks().map(|disk| disk.history()));
         loop {
             let (known, told) = (revocations.all(), disks());
             let spreading = async {

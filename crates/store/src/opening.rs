@@ -43,7 +43,8 @@ impl Gate {
         Ok(Answer { call: self.roll_call().map(Box::new), ..self.answer(false) })
     }
 
-    async fn hear_report(self: &Arc<Self>, session: &Session, report: Report) -> Result<(), Refusal> {
+    async fn hear_report(self: &Arc<Self>, session: &Session, mut report: Report) -> Result<(), Refusal> {
+        self.shared.env.revocations().add(std::mem::take(&mut report.revoked.0));
         let is_disproved = {
             let inner = &mut *self.inner.lock();
             // Under the lock, since a restore forgets how far the journal reached as it ends its round.

@@ -190,8 +190,9 @@ impl Record {
         self.entry.change_as_leader(term, vec![pair(STAMP, stamp)])
     }
 
+    /// A batch supersedes the last claim's note, which would outlast a rollback.
     pub fn note_written(&self, term: Term, written: Written) -> io::Result<()> {
-        self.entry.change_as_leader(term, vec![pair(WRITTEN, Some(written))])
+        self.entry.change_as_leader(term, vec![pair(WRITTEN, Some(written)), pair(CLAIMED, None::<Note>)])
     }
 
     /// Unless a claim has come meanwhile.

@@ -46,6 +46,7 @@ impl Inner {
             timeline: 0,
             written: None,
             is_new_to_volume: Since(false),
+            revoked: Since::default(),
         };
         if let Err(error) = self.fill_in(&mut report, call, post) {
             report.stance = Stance::Unable(error.to_string());
@@ -63,7 +64,12 @@ impl Inner {
         };
         report.timeline = notes.timeline().max(of_volume.timeline());
         report.is_new_to_volume = Since(of_volume == Notes::default());
-        if !report.is_for(call.next_copy()) {
+        let is_for_line = report.is_for(call.next_copy());
+        if call.phase != Phase::Open {
+            report.revoked.0 =
+                self.recall_revocations(if is_for_line { line } else { Line::of(volume, None) })?;
+        }
+        if !is_for_line {
             return Ok(());
         }
         let former = || self.notebook.former_notes(volume, call.past.now.disk, &post.store);

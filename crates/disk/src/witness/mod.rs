@@ -84,12 +84,14 @@ struct Inner {
 }
 
 impl Inner {
-    /// Has this process refuse all the keys that the notebook does. A copy refuses the volume's too.
-    fn recall_revocations(&self, line: Line) -> io::Result<()> {
-        for line in [Line::of(line.volume, None), line] {
-            self.env.revocations().add(self.notebook.revoked(line)?);
+    /// Has this process refuse all the keys that the notebook does, and gives them. A copy refuses the volume's too.
+    fn recall_revocations(&self, line: Line) -> io::Result<Vec<KeyId>> {
+        let mut keys = self.notebook.revoked(line)?;
+        if line.copy.is_some() {
+            keys.extend(self.notebook.revoked(Line::of(line.volume, None))?);
         }
-        Ok(())
+        self.env.revocations().add(keys.iter().copied());
+        Ok(keys)
     }
 
     /// The same, and the reverse.
@@ -161,7 +163,7 @@ impl Witness {
         loop {
             let line = call.line();
             let reading =
-                move |inner: &Inner| inner.recall_revocations(line).and_then(|()| inner.notebook.read(line));
+                move |inner: &Inner| inner.recall_revocations(line).and_then(|_| inner.notebook.read(line));
             let notes = self.blocking(reading).await;
             let notes = Notes::from_iter(notes.map_err(|error| self.0.unable(error))?);
             let stance = call.stance(&notes);

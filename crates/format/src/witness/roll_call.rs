@@ -12,6 +12,7 @@ use super::{
     Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, advice_for,
     old_disk, why_other_line,
 };
+use crate::machine_keys::KeyId;
 use crate::release::Since;
 use crate::reservation::{Progress, Written};
 
@@ -87,6 +88,8 @@ pub struct Report {
     pub written: Option<Written>,
     /// It has no notes of the volume itself, whichever line the disk is of.
     pub is_new_to_volume: Since<17, bool>,
+    /// While the disk is closed, since it may be a backup that lacks them: the keys that are revoked.
+    pub revoked: Since<17, Vec<KeyId>>,
 }
 
 impl Report {

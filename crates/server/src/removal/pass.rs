@@ -21,7 +21,6 @@ use super::Remover;
 use crate::space::{Loan, Need, Pages, most_at_once, relocate};
 
 /// What one step takes at most.
-const STEP_BYTES: u64 = 32 << 20;
 const SPANS: usize = 1024;
 const LEAVES: usize = 64;
 
@@ -80,7 +79,7 @@ impl<'a> Pass<'a> {
     }
 
     fn step_bytes(&self) -> u64 {
-        STEP_BYTES.min(self.leaving.bytes_per_s / 4).min(self.remover.allocator.budget().reserve() / 4)
+        self.remover.allocator.budget().moving_step().min(self.leaving.bytes_per_s / 4)
     }
 
     /// The next pass tries again.

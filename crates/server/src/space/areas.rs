@@ -21,7 +21,7 @@ fn is_wanted_back(budget: &Budget, area_bytes: u64) -> bool {
 impl Allocator {
     /// The disk that is leaving, while the others have room.
     fn to_vacate(&self, budget: &Budget) -> Option<Extent> {
-        self.leaving().filter(|_| !budget.is_short()).map(Extent::whole_disk)
+        self.leaving().filter(|_| budget.has_room_for_moving()).map(Extent::whole_disk)
     }
 }
 

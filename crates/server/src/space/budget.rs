@@ -18,6 +18,7 @@ use crate::journal::checkpoint::area_for;
 /// Enough for a few nodes to delete, and for that to be merged, on the smallest volume.
 pub const MIN_RESERVE: u64 = 8 << 20;
 const MAX_RESERVE: u64 = 512 << 20;
+const MAX_MOVING_STEP: u64 = 32 << 20;
 /// What a node's commit may come to as long as there is any room at all.
 const LEAST_COMMIT: u64 = 256 << 10;
 /// Besides being merged, a byte of a commit can be in a chunk, and five times in the checkpoints' areas.
@@ -114,6 +115,12 @@ impl Budget {
     /// Whether all that is on a leaving disk fits elsewhere, with the reserve untouched. Files may overrun their share a little.
     pub fn has_room_for_moving(&self) -> bool {
         self.sizes.free >= self.owed() + self.sizes.to_move + self.reserve() + self.reserve() / 8
+            && self.spare_on_hosts().is_none_or(|spare| spare >= self.moving_step())
+    }
+
+    /// The most that is moved at once.
+    pub fn moving_step(&self) -> u64 {
+        MAX_MOVING_STEP.min(self.reserve() / 4)
     }
 
     /// Deleting has one more share, for when nothing else would ever make room.
