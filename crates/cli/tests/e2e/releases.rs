@@ -75,15 +75,12 @@ fn serve(scratch: &Scratch) -> ([(Daemon, String); 3], String) {
     (stores, format!("--no-tls --store {addresses}"))
 }
 
-/// The archives have no state directories, which only format 7 can do without.
+/// The archives have no state directories.
 fn lead_and_mount(scratch: &Scratch, flags: &str) -> (Daemon, Daemon) {
-    let format = scratch.ok("od -An -tu4 -N4 -j2097160 disk0/chunk-0000");
     let server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
-    if format.trim() != "7" {
-        let said = String::from_utf8(scratch.run(&format!("shoal status {flags}")).stderr).unwrap();
-        let (_, without) = said.split_once("shoal claim latest").expect("it is closed until it is claimed");
-        scratch.ok(&format!("shoal claim latest {} {flags}", without.trim()));
-    }
+    let said = String::from_utf8(scratch.run(&format!("shoal status {flags}")).stderr).unwrap();
+    let (_, without) = said.split_once("shoal claim latest").expect("it is closed until it is claimed");
+    scratch.ok(&format!("shoal claim latest {} {flags}", without.trim()));
     (server, scratch.daemon("node", &format!("mount mnt {flags}")))
 }
 
