@@ -11,3 +11,5 @@
 **Test.** `handle-opens-another-file-after-a-restore`.
 
 **Cost.** After any claim all handles are stale, so NFS clients must mount again.
+
+**Left.** The timeline stays the same if the witnesses go back with the disk (`handle-opens-another-file-after-a-rollback`), and repeats if one backup is claimed twice beside no witness. A random generation for each mount would cover both, but handles would then differ between nodes, and not outlast a gateway's restart.
