@@ -54,13 +54,31 @@ pub async fn as_client(
 /// The same for the other end, with the client's release.
 pub async fn as_server(
     env: &Env,
+    stream: Stream,
+) -> io::Result<(Release, (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send + use<>))> {
+    agree(env, stream, true).await
+}
+
+/// Likewise, but it only hangs up on a client of another protocol. An old mount that was told would give up, and lose its work.
+pub async fn as_standby(
+    env: &Env,
+    stream: Stream,
+) -> io::Result<(Release, (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send + use<>))> {
+    agree(env, stream, false).await
+}
+
+async fn agree(
+    env: &Env,
     mut stream: Stream,
+    says_why: bool,
 ) -> io::Result<(Release, (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send + use<>))> {
     write_frame(&mut stream, &Invitation).await?;
     let said = read_front(&mut stream).await?;
     let theirs = codec::decode_front(&said, "release").map_or(Release::default(), |(release, _)| release);
     let Some(protocol) = env.release().common_protocol(&theirs) else {
-        write_frame(&mut stream, &Agreement::WrongVersion { server: PROTOCOL_VERSION }).await?;
+        if says_why {
+            write_frame(&mut stream, &Agreement::WrongVersion { server: PROTOCOL_VERSION }).await?;
+        }
         return Err(io::Error::other("the client speaks none of our protocols"));
     };
     write_frame(&mut stream, &Agreement::Protocol(protocol)).await?;

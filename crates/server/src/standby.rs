@@ -72,7 +72,7 @@ pub async fn serve(
 async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, ()>> {
     let delivery = Delivery::of(&stream);
     let stream = duties.env.secure(stream, Side::Server).await?;
-    let (_, (mut reader, outbox, writing)) = shoal_env::handshake::as_server(&duties.env, stream).await?;
+    let (_, (mut reader, outbox, writing)) = shoal_env::handshake::as_standby(&duties.env, stream).await?;
     let purpose = match reader.read().await {
         Ok(Hello { volume, purpose, .. }) if volume == duties.volume => Some(purpose),
         _ => None,

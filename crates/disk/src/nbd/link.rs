@@ -184,7 +184,7 @@ impl Driver {
         let store = self.dialler.store.clone();
         loop {
             let (wire, tick) = (Wire::new(stream), store.env.sleep(TICK));
-            let protocol = welcome.release.protocol.min(PROTOCOL_VERSION);
+            let protocol = welcome.release.protocol.min(self.dialler.store.env.release().protocol);
             let mut connection =
                 Connection { wire, protocol, arriving: None, tick, received_at_tick: 0, silent_ticks: 0 };
             match poll_fn(|context| {
