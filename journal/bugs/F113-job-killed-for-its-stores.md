@@ -8,6 +8,6 @@
 
 **Fix.** While a mount has over 8 MiB of untested pages, faults wait for a test of the file that has the most, for 250 ms at most (`Pins::thin_out`). At first the bound was for each file, and a job with many files was still killed.
 
-**Test.** The trials `limited-job-is-killed-for-its-stores` and `limited-job-is-killed-for-many-files`.
+**Test.** The trials `limited-job-is-killed-for-its-stores` and `limited-job-is-killed-for-many-mappings`. A job with no room for those 8 MiB is still killed, so `tiny-job-is-killed-for-its-stores` is expected to fail.
 
 **Cost.** A program that stores to many pages waits for those tests. That wasn't measured.

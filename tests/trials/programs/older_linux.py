@@ -1,11 +1,13 @@
-# older_linux.py FEATURE COMMAND...: runs it as on a Linux that lacks SO_PASSRIGHTS (`passrights`, 6.16) or FUSE's `passthrough` (6.9).
+# older_linux.py FEATURE COMMAND...: runs it as on a Linux that lacks SO_PASSRIGHTS (`passrights`, 6.16), FUSE's `passthrough` (6.9)
+# or `perf` events.
 import ctypes, errno, os, struct, sys
 
-setsockopt, ioctl, second_argument, third_argument = 54, 16, 24, 32
+setsockopt, ioctl, perf_event_open, second_argument, third_argument = 54, 16, 298, 24, 32
 SO_PASSRIGHTS, FUSE_DEV_IOC_BACKING_OPEN, PR_SET_SECCOMP = 83, 0x4010E501, 22
 call, argument, value, error = {
     "passrights": (setsockopt, third_argument, SO_PASSRIGHTS, errno.ENOPROTOOPT),
     "passthrough": (ioctl, second_argument, FUSE_DEV_IOC_BACKING_OPEN, errno.ENOTTY),
+    "perf": (perf_event_open, second_argument, 0, errno.ENOSYS),
 }[sys.argv[1]]
 load, equals, give, fail, allow = 0x20, 0x15, 0x06, 0x50000 | error, 0x7FFF0000
 rules = [(load, 0, 0, 0), (equals, 0, 3, call), (load, 0, 0, argument), (equals, 0, 1, value)]
