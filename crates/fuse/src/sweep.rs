@@ -30,10 +30,9 @@ use crate::pages::hidden::{BATCH, FIRST_TWIN};
 use crate::pages::pinned::{Rescuer, Sweeping};
 use crate::revoker::{NO_PAGES, invalidate};
 
-/// So many drops that find nothing cost about as much as the thread of one that is stuck.
-const PARTS: u64 = 64;
-/// The most drops of parts of files that may be waiting at once, each on a thread. That is three for each page that may be dirty.
-const MAX_STUCK: usize = 3 * 4096;
+const PARTS: u64 = 8;
+/// The most drops of parts of files that may be waiting at once, each on a thread.
+const MAX_STUCK: usize = 4096;
 /// So many steps are allowed whatever the time, lest being starved end a mount. They take some hundredths of a second.
 const FEW_STEPS: usize = 192;
 /// How soon a thread is first looked at, and how seldom in the end.
@@ -154,10 +153,6 @@ impl Sweep {
         sweep
     }
 
-    pub fn allow_until(&mut self, deadline: Instant) {
-        self.deadline = self.deadline.max(deadline);
-    }
-
     /// Goes round one more drop that is stuck.
     pub fn step(&mut self, unfilled: &Unfilled) -> Progress {
         if self.left.is_empty() && !self.stuck.is_empty() && self.patience.lasts() {
@@ -219,7 +214,7 @@ impl Sweep {
     }
 }
 
-/// What lies between the unfilled pages, if we know of any here. Otherwise equal parts; none, of a single page.
+/// What lies between the unfilled pages, if we know of any here. Otherwise eighths; none, of a single page.
 fn parts((ino, bytes): Pages, unfilled: &Unfilled) -> Vec<Pages> {
     if let Some(unfilled) = unfilled.get(&ino).filter(|unfilled| unfilled.overlaps(&bytes)) {
         return unfilled.gaps(&bytes).map(|gap| (ino, gap)).collect();

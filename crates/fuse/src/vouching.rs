@@ -61,8 +61,6 @@ struct Desk {
     question: Mutex<Option<Question>>,
     /// When the node asked for its latest lease.
     lease_began: Mutex<Instant>,
-    /// When a leader last probed or asked.
-    last_heard: Mutex<Instant>,
     port: Port,
     address: OnceLock<SocketAddr>,
     listening: Mutex<Option<Job>>,
@@ -117,8 +115,7 @@ pub struct Voucher {
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>, port: Port) -> io::Result<Self> {
         let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
-        let (hello, question, lease_began, last_heard, address, listening, welcomed, outboxes) =
-            Default::default();
+        let (hello, question, lease_began, address, listening, welcomed, outboxes) = Default::default();
         Ok(Self {
             desk: Arc::new(Desk {
                 env,
@@ -126,7 +123,6 @@ impl Voucher {
                 hello,
                 question,
                 lease_began,
-                last_heard,
                 port,
                 address,
                 listening,
@@ -190,10 +186,6 @@ impl Voucher {
 
     pub fn note_lease(&self, began: Instant) {
         *self.desk.lease_began.lock() = began;
-    }
-
-    pub fn last_heard(&self) -> Instant {
-        *self.desk.last_heard.lock()
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -267,11 +259,7 @@ impl Desk {
             let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);
             let mut asked = (0, Instant::default());
             loop {
-                let message = reader.read().await?;
-                if matches!(message, ToWarden::Probe | ToWarden::Ask(_)) {
-                    *self.last_heard.lock() = RealHost::now();
-                }
-                match message {
+                match reader.read().await? {
                     ToWarden::Welcome => {
                         _welcomed = Some(self.welcomed.clone());
                         self.open_files.note_welcome();

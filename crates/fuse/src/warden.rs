@@ -3,8 +3,7 @@
 //! - **Pages and ACLs** have no timeout in the kernel. The node says which files and twins (`pages`) have any, and
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
-//!   The node gives no more clean ones than can go in that time (`node/locks/promises/load.rs`). A paused node's dirty pages take longer,
-//!   so the sweep goes on for as long as the leader is known to wait for it.
+//!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
 //!   Appends are held back until then (`appenders`).
@@ -77,7 +76,6 @@ const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
-const MOST_RESPITE: Duration = Duration::from_secs(1);
 /// For a killed node's threads to end. If they take longer, the leader waits out its lease.
 const DYING: Duration = Duration::from_millis(500);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
@@ -125,12 +123,6 @@ impl Lease {
         } else {
             now + (self.deadline - self.closes)
         }
-    }
-
-    /// For so long after a leader's message that still waits for us. It takes a machine to have gone only once a message
-    /// has been unacknowledged for twice this (`server/members/wardens.rs`). Its messages get rarer, which bounds the sweep.
-    fn respite(self) -> Duration {
-        MOST_RESPITE.min(self.ends - self.closes)
     }
 
     pub fn is_closed(node: &Node) -> bool {
@@ -564,7 +556,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
     let mut starved = None::<Vec<u32>>;
     let (mut is_swept, mut had_unseen, mut endless) = (false, false, Endless::default());
-    let (mut is_dismissed, mut respite) = (false, Duration::ZERO);
+    let mut is_dismissed = false;
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
         let (now, question) = (since_boot(RealHost::now()), voucher.question());
@@ -582,10 +574,6 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                         .iter()
                         .for_each(|it| it.hold_back(&open_files, Instant::default() + lease.ends));
                     sweep = Some(Sweep::begin(&connections, &watched, lease.sweep_until(RealHost::now())));
-                    respite = lease.respite();
-                }
-                if let Some(sweep) = &mut sweep {
-                    sweep.allow_until(voucher.last_heard() + respite);
                 }
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
                     Some(Progress::TooLate) => break,

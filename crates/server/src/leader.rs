@@ -148,7 +148,7 @@ impl Leader {
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state, settings, holds));
-        space::measure_hosts(&allocator, &volume).await?;
+        space::measure_hosts(&allocator, &volume).await;
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(

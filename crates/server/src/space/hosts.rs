@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use shoal_disk::{Result, Volume};
 
 use super::Allocator;
@@ -45,7 +45,7 @@ impl Hosts {
     }
 }
 
-pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) -> Result<()> {
+pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) {
     allocator.state.lock().hosts.spent = 0;
     let (granted, _) = allocator.journal.ahead(|accounts| accounts.granted.bytes());
     // Nothing more is put on a disk that is leaving, and its full host may be why it is.
@@ -57,18 +57,18 @@ pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) -> Result<()>
             .filter(|(index, _)| Some(*index) != leaving)
             .map(|(_, disk)| disk.host_room()),
     );
-    let rooms = try_join_all(asks).await?;
+    // A store that has just been put back to the last release refuses the question.
+    let rooms = join_all(asks).await;
     let sizes = allocator.journal.sizes();
     let (used, hosts) =
         (sizes.volume.saturating_sub(sizes.free + granted), &mut allocator.state.lock().hosts);
     let nominal = (sizes.free + granted).saturating_sub(reserve_of(sizes.volume));
     let shown = hosts.tightest.map_or(0, |host| host.unbacked);
-    hosts.tightest = rooms.into_iter().flatten().min().map(|room| {
+    hosts.tightest = rooms.into_iter().flatten().flatten().min().map(|room| {
         let reserve = reserve_of(used.saturating_add(room));
         let unbacked = unbacked(nominal, room.saturating_sub(reserve), shown);
         Host { room: room.saturating_sub(granted + hosts.spent), reserve, used, unbacked }
     });
-    Ok(())
 }
 
 /// It moves in coarse steps, so that between those `df` shows just what files take and give back, whatever else a host does.
@@ -85,6 +85,6 @@ pub async fn watch_hosts(
     loop {
         let has_plenty = allocator.state.lock().hosts.tightest.is_none_or(|host| host.room > PLENTY);
         allocator.env.sleep(if has_plenty { 16 * settings.heartbeat } else { settings.heartbeat }).await;
-        measure_hosts(&allocator, &volume).await?;
+        measure_hosts(&allocator, &volume).await;
     }
 }
