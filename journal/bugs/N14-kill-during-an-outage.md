@@ -14,4 +14,5 @@ A `write` is one transaction, which is dropped if it has yet to run (`kill-a-wri
 **What isn't.** Any other change that the node has already been sent. Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
 Nor are `open` once its path has been followed, `syncfs`, page faults, and callers that the mount can't see. `df` still waits, since it asks for the root's attributes, but it can be killed.
 
-**Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`. `kill-a-syncfs-during-an-outage` is expected to fail.
+**Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`. `kill-a-change-during-an-outage` and `kill-a-syncfs-during-an-outage` are expected to fail.
+A trial with `ftruncate` passed, probably because the kernel first reads an attribute, and that request can be killed.
