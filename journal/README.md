@@ -618,6 +618,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F107: a write that gave `EDQUOT` had changed a mapped file](bugs/F107-refused-write-changed-the-file.md)
 - [F108: `chattr +i` was lost after `syncfs`](bugs/F108-immutable-flag-unsaved.md)
 - [F109: an earlier sync took the error of a lost read](bugs/F109-sync-after-a-failed-rescue.md)
+- [F110: `IN_CLOSE_WRITE` comes before a mapping's last store (open)](bugs/F110-closed-while-mapped.md)
 - [F111: two nodes won one rename, on mounts that had been moved](bugs/F111-rename-wins-twice.md)
 - [F112: a mount vanished when another node renamed a directory above it](bugs/F112-mount-beneath-a-renamed-directory.md)
 - [F113: a job with 32 MiB of memory was killed for storing to a mapping](bugs/F113-job-killed-for-its-stores.md)
@@ -633,6 +634,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F123: a local rename unmounted what was beneath the directory](bugs/F123-own-lookup-unmounted-a-mask.md)
 - [F130: after a failed read, `..` led to a former parent](bugs/F130-failed-read-leads-to-a-former-parent.md)
 - [F131: `chown`, `chmod` and `fallocate` gave `EIO` after they had taken effect](bugs/F131-call-fails-after-taking-effect.md)
+- [F132: `mkdir` gives `ESTALE` beside a node that moves the directory](bugs/F132-mkdir-beside-a-mover.md)
 - [F150: a sync of one file doesn't save stores to another's mapping (open)](bugs/F150-sync-of-another-file.md)
 - [F201: a search saw two nodes' moves out of order](bugs/F201-a-search-saw-moves-out-of-order.md)
 - [F202: a search showed what `chmod` had closed](bugs/F202-a-search-showed-what-chmod-had-closed.md)
@@ -654,7 +656,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F306: a node that was back was closed while the disk stalled](bugs/F306-returned-node-closed-in-a-stall.md)
 - [F307: a store's restart ended a paused node](bugs/F307-store-restart-moves-the-locks.md)
 - [F308: a store that only the servers reached cost a node its work](bugs/F308-a-store-that-only-the-servers-reach.md)
-- [F309: a pause ended a mount that had 14 MiB of dirty pages](bugs/F309-pause-with-dirty-pages.md)
+- [F309: a pause ended a mount that had 14 MiB of dirty pages (open)](bugs/F309-pause-with-dirty-pages.md)
+- [F320: a leader on a lossy link no longer steps aside (open)](bugs/F320-a-lossy-leader-stays.md)
 - [F401: a paused node missed a repair, and stopped merging for good](bugs/F401-a-paused-node-misses-a-repair.md)
 - [F402: a snapshot kept damage that had passed](bugs/F402-a-snapshot-keeps-passing-damage.md)
 - [F403: a repair failed after it had let go of the blocks](bugs/F403-a-repair-fails-too-late.md)
@@ -720,6 +723,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F707: `release` failed on slow links and locked buckets](bugs/F707-slow-links-and-locked-buckets.md)
 - [F708: `stage FILE` needed the right to list its directory](bugs/F708-stage-needs-the-directory.md)
 - [F709: `check` called a volume damaged beside `prune`](bugs/F709-check-beside-prune.md)
+- [F710: trimming a file cost a paused node its own work](bugs/F710-trimming-ended-a-paused-mount.md)
 - [F730: `check` fails on a mount of 0.2.0 that has released files (open)](bugs/F730-check-of-an-old-mount.md)
 - [F801: Python ended with 0, and without its last sync](bugs/F801-python-skips-its-last-sync.md)
 - [F802: `shoal run` ignored a mount's `sync` option](bugs/F802-run-ignores-sync.md)
@@ -759,13 +763,15 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F924: an SMB client was told that a dead mount's files didn't exist](bugs/F924-smb-says-files-are-gone.md)
 - [F930: by NFS, `.snapshots` was listed as empty](bugs/F930-nfs-listing-of-snapshots.md)
 - [H601: the status didn't say that a disk is old](bugs/H601-status-beside-an-old-added-disk.md)
+- [H610: without `perf_event_open`, watches never end, and syncs fail (open)](bugs/H610-watches-that-never-end.md)
+- [H623: a node that is stopped with its warden holds up a failover (open)](bugs/H623-a-stopped-node-holds-up-a-failover.md)
 - [H660: `ENOSPC` with room free, after a removal](bugs/H660-room-missing-after-a-removal.md)
 - [H661: a full link fenced healthy nodes](bugs/H661-a-full-link-fenced-healthy-nodes.md)
 - [H662: a real-time thread spun on a lesser one](bugs/H662-real-time-thread-spins.md)
 - [L670: damage in a middle level blocks the root, and a repair resets directories (open)](bugs/L670-damage-in-a-middle-level.md)
 - [T1: one change of a directory's group could fail a call twice](bugs/T1-one-change-cost-two-tries.md)
 - [T6: three trials that were loosened](bugs/T6-trials-that-were-loosened.md)
-- [U4: a node released files to a bucket that no other node reads](bugs/U4-release-to-another-bucket.md)
+- [U4: a node released files to a bucket that no other node reads (partly open)](bugs/U4-release-to-another-bucket.md)
 - [U5: features that turn themselves on before `shoal upgrade` (not shown)](bugs/U5-features-before-an-upgrade.md)
 - [U6: a removal didn't say that it waits for damaged metadata](bugs/U6-a-removal-was-silent-about-damage.md)
 - [U7: a rotten backup is called equal, and a deleted snapshot returns (the first is open)](bugs/U7-rotten-backups-and-returning-snapshots.md)

@@ -18,3 +18,5 @@ A review found two changes that a silent node could commit after another had mov
 The link could have marked the old name as changed instead. That is free, but the mover would then end the node. Or the mover could have waited for the node, but it can't tell a link from a plain write.
 
 **A change of tags** is no breach. It bears on no path or permission, and a search owes nothing to tags that aren't synced: it gives the same answer if that node dies.
+
+**What is left.** An independent test found that `ln f f.tmp; mv f.tmp elsewhere` waits for no commit in either step (`search-misses-a-paused-nodes-renamed-link`).

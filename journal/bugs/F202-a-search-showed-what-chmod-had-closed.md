@@ -18,3 +18,5 @@ An independent test found both.
 - **A move up into an ancestor that can't be listed.** We had assumed that whoever finds a file can list all its ancestors. But a search starts at any directory. Now each directory on the way from the old place to the new must be as open as the old place (`search-shows-a-file-moved-up-out-of-sight`).
 
 **The cost.** A committed file's move waits for a commit more often: also when the directory that is above both places isn't cached.
+
+**What is left.** An independent test of the fix found three cases, all in `node/search/order.rs`. `surely_includes` takes a spilled ACL for none, so a move beside an ACL of 60 entries isn't awaited; 30 entries hold. `compare` returns early when the count of links falls, so a rename over a file's only visible name isn't either. And a `chmod` takes from a silent node only the committed names beneath the directory.

@@ -12,3 +12,5 @@ The leader doesn't match askers with holders, which lock servers would have to r
 **Test.** `store-that-only-the-leader-reaches`.
 
 **The cost.** A call that meets a node whose lease is already over waits about a heartbeat longer. A node that waits asks each disk four times a lease.
+
+**What is left,** by reading: a healthy node's wait for any file lock counts as a need of every lock. [A patch](../patches/F308.patch) has a fix and trials for that, and has never been compiled.

@@ -9,3 +9,5 @@
 **Fix.** None yet. They could be undone, as staging is.
 
 **Test.** `trimming-ends-a-paused-mount`.
+
+[A patch](../patches/F710.patch) has a fix, and has never been compiled.
