@@ -20,3 +20,5 @@ An independent test found both.
 **The cost.** A committed file's move waits for a commit more often: also when the directory that is above both places isn't cached.
 
 **What is left.** An independent test of the fix found three cases, all in `node/search/order.rs`. `surely_includes` takes a spilled ACL for none, so a move beside an ACL of 60 entries isn't awaited; 30 entries hold. `compare` returns early when the count of links falls, so a rename over a file's only visible name isn't either. And a `chmod` takes from a silent node only the committed names beneath the directory.
+
+At first a common ancestor that wasn't cached counted as closed. A program that renames by descriptors never looks at that directory, so each of its moves took a commit, and `long-backlog-checkpoint` once made too few. Such an ancestor is now passed over, which leaves a fourth case. Reading it in the transaction would close that.

@@ -215,7 +215,10 @@ impl State {
             return true;
         };
         let theirs = up[0].1.as_ref().map_or(Audience::Everybody, Audience::of);
-        let mut way = up[1..=height].iter().chain(&down[..depth]);
+        // Nothing brings the top of the way back into the cache, so doubting it would cost each later move a commit.
+        let climbed =
+            up[1..=height].iter().filter(|(above, inode)| inode.is_some() || *above != up[height].0);
+        let mut way = climbed.chain(&down[..depth]);
         way.any(|(_, inode)| inode.as_ref().is_none_or(|inode| !Audience::of(inode).surely_includes(&theirs)))
     }
 
