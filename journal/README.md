@@ -648,6 +648,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F210: a full host stopped the cluster](bugs/F210-a-full-host-stopped-the-cluster.md)
 - [F211: a search missed files in a user namespace](bugs/F211-search-in-a-user-namespace.md)
 - [F212: the backlog stopped reads beside a mapping](bugs/F212-backlog-stops-reads.md)
+- [F221: each link into another directory takes a commit (open)](bugs/F221-each-link-takes-a-commit.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
 - [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)
