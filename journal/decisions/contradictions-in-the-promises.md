@@ -29,6 +29,6 @@ The rule is that the stronger promise stands, unless it can't be kept. Where the
 | 22 | A backup is equal | It now keeps the immutable flag (F508) |
 | 23 | Every bug is listed, with a test | There is one list, by kinds, and it says which rows lack a test |
 | 24 | There are six attributes | The page now says so |
-| 25 | The documents' bounds, not those of `tests/promises` | That list still has weaker bounds for its numbers 15, 73, 111 and 126. **This is not settled** |
+| 25 | The documents' bounds, not those of `tests/promises` | That list now has the documents' bounds for its numbers 15, 73, 111 and 126, and names the tests that hold them |
 
 The rows name each bug as it was listed when this was settled. The known issues say which are still open.

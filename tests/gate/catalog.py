@@ -111,6 +111,7 @@ def new_seeds(seed: int, shoal: Path) -> list[Job]:
     script = "import profiles; print(*profiles.PROFILES.keys() - {'selftest'})"
     for profile in sorted(subprocess.check_output(["python3", "-Bc", script], cwd=promises, text=True).split()):
         job = Job(f"seeds/promises-{profile}-{seed}", [], needs={"python"}, like="seeds/promises")
+        job.code_of_listed_bugs = 3
         job.command = [str(promises / "run"), f"--profile={profile}", f"--seed={seed}", "--secs=60"]
         job.command.append(f"--keep={job.kept_logs}/record")
         # A release build has no misdeeds.

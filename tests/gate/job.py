@@ -27,6 +27,8 @@ class Job:
     # A trial's line in tests/expected-failures.
     bug: str = ""
     is_race: bool = False
+    # With this code it says that it met only bugs that are listed.
+    code_of_listed_bugs: int | None = None
     # Its line in tests/times, if it has none of its own.
     like: str = ""
 
@@ -55,6 +57,8 @@ class Job:
             return "ok", ""
         if code == 1 and self.bug:
             return "known", self.bug
+        if code == self.code_of_listed_bugs:
+            return "known", self.last_lines(2)[0][:200]
         lines = self.last_lines(5000)
         panics = [after for line, after in pairwise(lines) if " panicked at " in line]
         said = (panics[:1] or lines[-1:] or [""])[0][:200]

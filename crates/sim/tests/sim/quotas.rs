@@ -157,10 +157,10 @@ fn deleted_files_that_are_kept_for_a_dead_node_do_not_count() {
 }
 
 #[test]
-fn a_queue_between_two_nodes_that_stays_below_its_quota_is_never_refused() {
+fn a_queue_between_two_nodes_that_stays_within_its_quota_is_never_refused() {
     unjudged(small(), async |_, [one, other], dir| {
         one.change_quota(Subject::Tree(dir), files(100)).await.unwrap();
-        for names in (0..5).map(|round| round * 79..(round + 1) * 79) {
+        for names in (0..5).map(|round| round * 100..(round + 1) * 100) {
             create(&one, dir, names.clone()).await.unwrap();
             for name in names {
                 other.unlink(dir, name.to_string().as_bytes()).await.unwrap();

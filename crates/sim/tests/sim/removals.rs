@@ -272,6 +272,26 @@ fn a_sector_that_is_damaged_keeps_its_disk_until_it_reads_right() {
     });
 }
 
+/// Its free space must not be taken off the budget twice.
+#[test]
+fn a_writer_has_room_at_the_moment_that_a_large_disk_goes() {
+    let settings = Settings { space_grant_bytes: SECTOR, ..small().settings };
+    play(0..3, Shape { settings, ..small() }, async |cluster, nodes: [_; 4]| {
+        cluster.add_disk(cluster.new_store(256 * MIB)).await.unwrap();
+        cluster.order(order(1, 8 * MIB)).await.unwrap();
+        let writing = nodes.iter().enumerate().map(async |(number, node)| {
+            let ino = tagged_file(node, &number.to_string()).await;
+            for round in (0..).take_while(|_| cluster.world.count(Mark::DiskRemoved) == 0) {
+                node.write(ino, 0, Blob(vec![round as u8; 32 << 10].into())).await.unwrap();
+                node.sync().await.unwrap();
+                cluster.world.sleep(SECOND / 10_000 * cluster.world.random().random_range(0..100)).await;
+            }
+        });
+        futures::future::join_all(writing).await;
+        assert_eq!(cluster.world.count(Mark::VolumeFull), 0);
+    });
+}
+
 /// As the faults stop, which may be in the middle of the removal, the store of a removed disk comes back empty.
 fn run_with_a_removal(seed: u64) -> Outcome {
     shoal_sim::run_with(seed, async |cluster, faults_end| {

@@ -235,13 +235,15 @@ async fn wander(it: &Estate, tally: &[Cell<u64>; 3]) {
         let (store, server) = (*STORES.choose(&mut random).unwrap(), *SERVERS.choose(&mut random).unwrap());
         let (machine, disk) = (*machines.choose(&mut random).unwrap(), random.random_range(0..DISKS));
         let copy = random.random_ratio(1, 6).then_some(DRILL);
+        // An operator may give `--copy` to the servers and forget the store, or the other way round.
+        let stores_copy = if random.random_ratio(1, 4) { copy.xor(Some(DRILL)) } else { copy };
         let moment = SECOND.mul_f64(random.random::<f64>().powi(4));
         let start_all = |copy| SERVERS.iter().for_each(|server| it.start_server(*server, store, copy));
         match (random.random_range(0..16), rewound) {
-            (0, _) => it.start_store_for(store, disk, copy),
+            (0, _) => it.start_store_for(store, disk, stores_copy),
             (1, _) => it.start_server(server, store, copy),
             (2 | 3, _) => {
-                it.start_store_for(store, disk, copy);
+                it.start_store_for(store, disk, stores_copy);
                 start_all(copy);
             }
             (4 | 5, _) => it.copy(random.random_range(0..DISKS), disk),
