@@ -1,11 +1,14 @@
-# F150: a sync of one file doesn't save stores to another's mapping (open)
+# F150: a sync of one file didn't save stores to another's mapping
 
-Found by an independent reading of the documents. `promises.md` says that any sync covers everything done earlier through that mount, and `posix.md` that a store needs a sync of its own file.
+**Found by** an independent reading of the documents. `promises.md` said that any sync covers everything done earlier through that mount, and `posix.md` that a store needs a sync of its own file.
 
-**How it shows.** A program stores to a mapping, calls `fsync` on another file, and its node is killed. The store is gone.
+**How it showed.** A program stored to a mapping, called `fsync` on another file, and its node was killed. The store was gone.
 
-**Cause.** Only `syncfs` has all files' pages written back.
+**Cause.** Only `syncfs` had all files' pages written back.
 
-**A fix** would do so at each sync. It must take care with `msync`, which holds its own twin's lock, and must report another file's failed write-back. None has been tried.
+**Fix.** Every sync does so, and `msync` too (`Mounted::collect_all`). A write-back takes no twin's lock, so an `msync` may wait for another file's. Any write-back that fails already fails the next sync of each descriptor.
+The same review found that a sync succeeded if the node had no descriptor left for reaching a twin. It now fails.
 
-**Test.** `sync-of-another-file-misses-a-store` is expected to fail.
+**Test.** `sync-of-another-file-misses-a-store`, for five kinds of sync.
+
+**Cost.** A sync waits for up to 16 MiB of other programs' stores, and makes a few system calls for each file that is mapped through `O_RDWR` and has pages.

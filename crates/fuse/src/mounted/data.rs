@@ -122,8 +122,7 @@ impl Mounted {
 
     pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {
         let lapses = self.warden.lapses();
-        self.collect_stores(ino, EVERYTHING).await;
-        self.pins.settle_all().await;
+        self.collect_all().await;
         self.save(ino, by).await?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
@@ -160,7 +159,7 @@ impl Mounted {
         while env.timeout(patience, &mut saved).await.is_err() && !is_cut_off() {}
     }
 
-    /// Any later sync then saves the file's stores. Closing a descriptor also ends its process's locks.
+    /// Reports a failed write-back. Closing a descriptor also ends its process's locks.
     pub async fn collect_for_close(&self, ino: Ino) -> Result<()> {
         let is_written = self.collect_stores(ino, EVERYTHING).await;
         self.pins.settle_all().await;

@@ -270,7 +270,7 @@ impl Mounted {
     }
 
     pub async fn sync(&self, by: FileHandle) -> Result<()> {
-        self.pins.settle_all().await;
+        self.collect_all().await;
         self.node.sync().await?;
         self.report_losses(by)
     }

@@ -148,8 +148,12 @@ impl Mounted {
         let Some((twin, lent)) = self.twins.of_file(ino).and_then(|it| Some((it.file()?, it))) else {
             return true;
         };
-        let pins = self.pins.clone();
-        let writing = move || pins.collect((ino, &twin), bytes.clone(), || write_back(&twin, bytes.clone()));
+        let (pins, held) = (self.pins.clone(), self.held.clone());
+        let writing = move || {
+            // For want of descriptors no write-back is even tried, so none would report it.
+            twin.get().inspect_err(|_| held.losses.note(&Error::Stale))?;
+            pins.collect((ino, &twin), bytes.clone(), || write_back(&twin, bytes.clone()))
+        };
         let written = Box::pin(self.node.env().blocking(writing)).await;
         // `fsync` would wait for them too, but it takes the twin's lock, which an `msync` may hold while it waits for us.
         if !self.terms.awaits_write_backs() {
@@ -188,14 +192,20 @@ impl Mounted {
         {
             self.pins.settle_by_storing(ino, twin).await?;
         }
-        self.collect_stores(ino, EVERYTHING).await;
+        self.collect_all_stores().await;
         Ok(())
     }
 
-    pub async fn collect_all(&self) {
+    /// It takes no twin's lock, and waits for no merge.
+    async fn collect_all_stores(&self) {
         let files = self.node.files_with_stores();
         let collect = |ino| self.collect_stores(ino, EVERYTHING).map(drop);
-        stream::iter(files).for_each_concurrent(FILES_AT_ONCE, collect).await;
+        Box::pin(stream::iter(files).for_each_concurrent(FILES_AT_ONCE, collect)).await;
+    }
+
+    /// Comes before each sync, since that vouches for the whole mount.
+    pub async fn collect_all(&self) {
+        self.collect_all_stores().await;
         self.pins.settle_all().await;
     }
 
