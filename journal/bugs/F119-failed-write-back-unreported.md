@@ -9,10 +9,12 @@
 **Fix.** The next sync of that very file always fails, and the twin's pages are dropped.
 
 That still lost the store. The write-back had to read the inode and a span, which news of damage or a full cache had thrown out, and for a file's last page the old sector.
-Now it reads only that sector. A fault fetches those items, and they stay cached while the page may be dirty (`node/locks/promises/needed.rs`).
+Now it reads nothing, since the last page replaces its whole sector. A fault fetches those items, and they stay cached while the page may be dirty (`node/locks/promises/needed.rs`).
 News of damage takes such pages back at once, so the stores become one more change that crossed the news, and those are kept.
 
-**Undone.** In `514c7d59` the last page replaced its whole sector, and so read nothing. But three tests of how a lost store is reported bring the loss about by that very read: `every-sync-after-lost-store`, `down-after-lost-store` and `stores_that_were_held_and_failed_fail_the_sync`. They need another fault first. Until then `failed-read-undoes-a-store-to-a-last-page` is expected to fail.
+**Tests that were replaced.** Three tests of how a lost store is reported brought the loss about by that very read: `every-sync-after-lost-store`, `down-after-lost-store` and `stores_that_were_held_and_failed_fail_the_sync`.
+So the fix was undone once. They now store to a file that was made immutable while their node was paused, and assert the same. That showed a second sync giving the cause's own error, `EPERM`, in place of `EIO`.
+`a_store_that_was_held_replaces_a_damaged_last_sector` has the former fault, and demands the store. `sync-after-refused-store` has the loss that `sync-after-lost-store` no longer meets.
 
 **Not chosen.** A write-back that tries again until the disk reads would hold the file's lock for good under lasting damage.
 

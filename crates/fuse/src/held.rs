@@ -73,7 +73,7 @@ impl Held {
         let writer = node.clone();
         node.env().detach(Lane::Prompt, async move {
             if let Err(error) = writer.while_held(ino, writing).await {
-                held.failures.lock().insert(ino, error);
+                held.failures.lock().insert(ino, Error::StoreLost(error.into()));
             }
             before.await;
             let _ = finish.send(());

@@ -95,6 +95,10 @@ impl File {
                 let mut sector = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
                 if sector.len() < SECTOR as usize {
                     let mut whole = match *place {
+                        // Nothing of it stays, so the write-back of a file's last page reads nothing.
+                        _ if part.start == start && part.end >= self.size && !self.trimming => {
+                            BytesMut::zeroed(SECTOR as usize)
+                        }
                         Some(old) => {
                             BytesMut::from(&txn.sector(FileSector { ino: self.ino, number, ptr: old })?[..])
                         }

@@ -14,6 +14,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import *
+from immutable import IMMUTABLE, set_flags
 
 
 class Pages:
@@ -229,21 +230,41 @@ def on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept():
 
 
 def stores_that_were_held_and_failed_fail_the_sync():
-    """To write back a part of a sector the node must read the rest, which is damaged meanwhile."""
+    """One of the two files was made immutable while this node was paused. The other's stores are kept."""
+    node = pid_of("node-0")
+    write(f"{M[1]}/doomed", b"o" * 100)
+    doomed = os.open(f"{M[0]}/doomed", os.O_RDWR)
+    read(f"{M[1]}/doomed")
+    with paused(node):
+        set_flags(f"{M[1]}/doomed", IMMUTABLE)
+    mapping, pages = mmap.mmap(doomed, 0), Pages(1000)
+    same({mapping[:1], *map(pages.read, range(1000))}, {b"o"})
+    same(pages.cached(range(1000)), list(range(1000)))
+    with cut_off(node):
+        pages.store(range(1000))
+        mapping[0] = ord("d")
+        eventually(lambda: not pages.cached(range(1000)))
+    for call in os.fsync, os.fsync, lambda file: checked(libc.syncfs(file)), os.close:
+        with fails("EIO"):
+            call(doomed)
+    same(read(f"{M[1]}/doomed"), b"o" * 100)
+    same(os.pread(pages.theirs, 1000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"d" * 1000)
+    with contextlib.suppress(OSError):
+        mapping.close()
+
+
+def a_store_that_was_held_replaces_a_damaged_last_sector():
     node, pages = pid_of("node-0"), Pages(999, mark := os.urandom(100))
     # The others push it out of the node's cache.
     same([pages.read(page) for page in range(999, -1, -1)], [mark[:1]] + [b"o"] * 999)
     disk = os.open("D/store/0/chunk-0000", os.O_RDWR)
     at = read("D/store/0/chunk-0000").index(mark + bytes(100))
     os.pwrite(disk, bytes(100), at)
-    same(pages.cached(range(1000)), list(range(1000)))
     with cut_off(node):
         pages.store(range(1000))
         eventually(lambda: not pages.cached(range(1000)))
-    for call in os.fsync, os.fsync, lambda file: checked(libc.syncfs(file)), os.close:
-        with fails("EIO"):
-            call(pages.ours)
-    os.pwrite(disk, mark, at)
+    os.fsync(pages.ours)
+    same(os.pread(pages.theirs, mmap.PAGESIZE, 999 * mmap.PAGESIZE), b"d" + mark[1:])
 
 
 def a_write_waits_until_another_nodes_stores_are_committed():
