@@ -1,4 +1,4 @@
-# F309: a pause ended a mount that had 14 MiB of dirty pages (open)
+# F309: a pause ended a mount that had 14 MiB of dirty pages
 
 **Found by** an independent test of the mount.
 
@@ -10,12 +10,14 @@
 
 **A wrong guess** was that the sweep had to be cheaper. Only a page's lock keeps a fault from mapping it again, and only a sleeping thread holds that, so each dirty page costs a thread.
 
-**A second fix, also undone** (`514c7d59`). The sweep's deadline matters only if the leader may give up on the warden, which takes half a lease of an unacknowledged message. So each probe or question from a leader now moves the deadline to a quarter of a lease later, and a second at most.
-A machine that is cut off hears none, and has the old deadline. The leader asks ever more seldom, so a sweep that can't end is still given up about two leases later.
-A stuck range is also cut into 64 parts in place of 8, which takes fewer threads for pages that lie far apart.
+**A second fix that was undone** (`514c7d59`) moved the sweep's deadline on at each message from a leader. But a message that has been delayed says nothing of how long its sender still waits. And the leader writes ever more seldom, so the sweep had two leases, however busy the machine.
 
-That passed the trial. But in `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` the mount then ended later, during the `fsync` and not before it. That test needs replacing by one as strict, which somebody else has checked.
+**Fix.** While its sweep advances, the warden asks the leader for a *respite*, by its own clock. The leader confirms with the disk that it still leads, and then waits for half a lease, whatever becomes of the connection. A successor waits a whole lease anyway.
+A sweep that has run out of threads asks no more, so it ends the mount as before. A stuck range is cut into 128 parts in place of 8, which takes fewer threads for pages that lie far apart.
 
-**Test.** `pause-ends-a-mount-with-dirty-pages` is expected to fail.
+**What is left.** A node that is paused, and whose warden reaches no leader either, has the old deadline. The leader will go ahead without it, so the choice there is between the unsynced stores and stale pages.
 
-**That fix's cost.** Whoever needs that node's locks waits for the longer sweep. The warden may have 12,288 threads meanwhile, in place of 4,096.
+**Tests.** `pause-ends-a-mount-with-dirty-pages`. `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` had 6,000 pages and a warden in touch, whose pages now can go. It cuts the warden off too, and asserts the same.
+`a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time` does so with the warden in touch, and `a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail` has the former case.
+
+**Cost.** Two messages in protocol 17. Whoever needs that node's locks waits for the longer sweep. The warden may have 12,544 threads meanwhile, in place of 4,096.

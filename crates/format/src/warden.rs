@@ -2,6 +2,7 @@
 //! Either of them may have made the connection.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ pub enum ToWarden {
     Ask(u64),
     /// The warden is to keep a connection with each of these servers, in case it takes over. Since protocol 17.
     Standbys(Vec<String>),
+    /// Answers [`FromWarden::Sweeping`]. For this `length` from then, no leader takes the kernel to be empty unless the warden says so.
+    Respite { asked: Duration, length: Duration },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -32,4 +35,6 @@ pub enum FromWarden {
     NodeDied,
     /// The files that are running as programs on the silent node's mount. It comes before `Cleared`, since protocol 17.
     Running(Vec<Ino>),
+    /// It is still dropping pages at this time on its own clock, and wants longer. Since protocol 17.
+    Sweeping(Duration),
 }

@@ -30,9 +30,11 @@ use crate::pages::hidden::{BATCH, FIRST_TWIN};
 use crate::pages::pinned::{Rescuer, Sweeping};
 use crate::revoker::{NO_PAGES, invalidate};
 
-const PARTS: u64 = 8;
-/// The most drops of parts of files that may be waiting at once, each on a thread.
-const MAX_STUCK: usize = 4096;
+/// So many drops that find nothing cost about as much as the thread of one that is stuck.
+const PARTS: u64 = 128;
+/// The most drops of parts of files that may be waiting at once, each on a thread. That is three for each page that may be dirty,
+/// which will do for a file of 512 GiB.
+const MAX_STUCK: usize = 3 * 4096 + 2 * PARTS as usize;
 /// So many steps are allowed whatever the time, lest being starved end a mount. They take some hundredths of a second.
 const FEW_STEPS: usize = 192;
 /// How soon a thread is first looked at, and how seldom in the end.
@@ -123,6 +125,8 @@ impl Patience {
 
 pub enum Progress {
     More,
+    /// It has no thread to go on with.
+    Stalled,
     /// Nothing is left that can be read.
     Done,
     /// Only an abort can do the rest in time.
@@ -153,6 +157,10 @@ impl Sweep {
         sweep
     }
 
+    pub fn allow_until(&mut self, deadline: Instant) {
+        self.deadline = self.deadline.max(deadline);
+    }
+
     /// Goes round one more drop that is stuck.
     pub fn step(&mut self, unfilled: &Unfilled) -> Progress {
         if self.left.is_empty() && !self.stuck.is_empty() && self.patience.lasts() {
@@ -160,7 +168,9 @@ impl Sweep {
             return Progress::More;
         }
         self.left.extend(self.stuck.drain(..).flat_map(|pages| parts(pages, unfilled)));
-        self.sleepers.retain(|thread| !thread.is_finished());
+        if self.steps.is_multiple_of(PARTS as usize) || self.sleepers.len() >= MAX_STUCK {
+            self.sleepers.retain(|thread| !thread.is_finished());
+        }
         self.steps += 1;
         if self.left.is_empty() {
             return Progress::Done;
@@ -170,6 +180,7 @@ impl Sweep {
         }
         if self.sleepers.len() >= MAX_STUCK || !self.drop_until_stuck() {
             std::thread::sleep(LOOK);
+            return Progress::Stalled;
         }
         Progress::More
     }
@@ -214,7 +225,7 @@ impl Sweep {
     }
 }
 
-/// What lies between the unfilled pages, if we know of any here. Otherwise eighths; none, of a single page.
+/// What lies between the unfilled pages, if we know of any here. Otherwise equal parts; none, of a single page.
 fn parts((ino, bytes): Pages, unfilled: &Unfilled) -> Vec<Pages> {
     if let Some(unfilled) = unfilled.get(&ino).filter(|unfilled| unfilled.overlaps(&bytes)) {
         return unfilled.gaps(&bytes).map(|gap| (ino, gap)).collect();

@@ -32,6 +32,7 @@ use crate::port::Port;
 /// Between attempts to connect. It doubles while they fail.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 const PATIENCE: Duration = Duration::from_secs(5);
+const BETWEEN_PLEAS: Duration = Duration::from_millis(50);
 /// Any stranger can keep them busy with handshakes, so they must not outrank the node or the sweep.
 const THREADS: Threads = Threads { priorities: [0, 0], ..Threads::NODE };
 
@@ -61,6 +62,10 @@ struct Desk {
     question: Mutex<Option<Question>>,
     /// When the node asked for its latest lease.
     lease_began: Mutex<Instant>,
+    /// The connection on which a leader last showed itself. A standby would hang up at a plea.
+    leader: Mutex<Option<Outbox>>,
+    /// Until when the leaders have promised to wait.
+    respite: Mutex<Instant>,
     port: Port,
     address: OnceLock<SocketAddr>,
     listening: Mutex<Option<Job>>,
@@ -110,12 +115,14 @@ pub struct Voucher {
     calling: Option<Job>,
     /// Which leader, and for which of the node's incarnations.
     called: (String, Vec<u8>),
+    last_plea: Instant,
 }
 
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>, port: Port) -> io::Result<Self> {
         let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
-        let (hello, question, lease_began, address, listening, welcomed, outboxes) = Default::default();
+        let (hello, question, lease_began, leader, respite, address, listening, welcomed, outboxes) =
+            Default::default();
         Ok(Self {
             desk: Arc::new(Desk {
                 env,
@@ -123,6 +130,8 @@ impl Voucher {
                 hello,
                 question,
                 lease_began,
+                leader,
+                respite,
                 port,
                 address,
                 listening,
@@ -132,6 +141,7 @@ impl Voucher {
             }),
             calling: None,
             called: Default::default(),
+            last_plea: Instant::default(),
         })
     }
 
@@ -186,6 +196,23 @@ impl Voucher {
 
     pub fn note_lease(&self, began: Instant) {
         *self.desk.lease_began.lock() = began;
+    }
+
+    /// Asks the leader to go on waiting for the sweep.
+    pub fn plead(&mut self) {
+        let now = RealHost::now();
+        if now - self.last_plea >= BETWEEN_PLEAS {
+            self.last_plea = now;
+            if let Some(outbox) = self.desk.leader.lock().as_ref().filter(|it| it.protocol() >= 17) {
+                outbox.queue(&FromWarden::Sweeping(now - Instant::default()));
+                outbox.write_here();
+            }
+        }
+    }
+
+    /// The sweep may go on until then, and still leave time for an abort.
+    pub fn respite(&self) -> Instant {
+        *self.desk.respite.lock()
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -259,12 +286,20 @@ impl Desk {
             let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);
             let mut asked = (0, Instant::default());
             loop {
-                match reader.read().await? {
+                let message = reader.read().await?;
+                if matches!(message, ToWarden::Welcome | ToWarden::Ask(_)) {
+                    *self.leader.lock() = Some(outbox.clone());
+                }
+                match message {
                     ToWarden::Welcome => {
                         _welcomed = Some(self.welcomed.clone());
                         self.open_files.note_welcome();
                     }
                     ToWarden::Probe => {}
+                    ToWarden::Respite { asked, length } => {
+                        let until = &mut *self.respite.lock();
+                        *until = (Instant::default() + asked + length).max(*until);
+                    }
                     ToWarden::Standbys(addresses) => self.follow_standbys(addresses),
                     // A leader that had renewed the lease since would have a new question, and ignore this answer.
                     ToWarden::Ask(number) if asked.0 == number && asked.1 < *self.lease_began.lock() => {

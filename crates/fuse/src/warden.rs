@@ -3,7 +3,8 @@
 //! - **Pages and ACLs** have no timeout in the kernel. The node says which files and twins (`pages`) have any, and
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
-//!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
+//!   The node gives no more clean ones than can go in that time (`node/locks/promises/load.rs`). A paused node's dirty pages take longer,
+//!   so a sweep that advances asks the leader for more.
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
 //!   Appends are held back until then (`appenders`).
@@ -482,7 +483,7 @@ impl Handed {
 fn sweep_for_good(connections: &Connections, watched: &BTreeMap<Inode, u64>) -> bool {
     let mut sweep = Sweep::begin(connections, watched, RealHost::now());
     let mut steps = std::iter::repeat_with(|| sweep.step(&Unfilled::new()));
-    matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
+    matches!(steps.find(|it| !matches!(it, Progress::More | Progress::Stalled)), Some(Progress::Done))
 }
 
 /// Comes just before the visible mount's abort. If the node `is_dead`, its requests are ours to answer.
@@ -575,10 +576,12 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                         .for_each(|it| it.hold_back(&open_files, Instant::default() + lease.ends));
                     sweep = Some(Sweep::begin(&connections, &watched, lease.sweep_until(RealHost::now())));
                 }
+                sweep.iter_mut().for_each(|sweep| sweep.allow_until(voucher.respite()));
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
                     Some(Progress::TooLate) => break,
                     Some(Progress::Done) => sweep = None,
-                    _ => {}
+                    Some(Progress::More) => voucher.plead(),
+                    Some(Progress::Stalled) | None => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
                     let has_unseen = !open_files.with_unseen_setters().is_empty() && outside::can_look();

@@ -8,6 +8,8 @@
 //! its kernel acknowledges what we send. So a node lingers for as long as that goes on, unless an operator evicts it.
 //! A warden that exits closes its connection once its last drop has ended. It says so beforehand.
 //!
+//! A warden can't know that we wait, so at its deadline it would end its mount. While its sweep advances it asks for a *respite*, which is like a short lease.
+//!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
 //! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
 //! so we don't dial a warden that has taken its leave. A firewall may keep us from that port, so each warden also dials the standbys
@@ -34,7 +36,7 @@ use shoal_format::wire::{Hello, Purpose};
 use shoal_format::{Incarnation, Ino};
 use tracing::warn;
 
-use super::{LONGEST_DEAFNESS, Members, Roster, Seat};
+use super::{LONGEST_DEAFNESS, Members, Roster, Seat, with_slack};
 use crate::locks::{Holder, broken};
 
 #[derive(Default)]
@@ -47,6 +49,8 @@ pub struct Wardens {
     gone: Mutex<BTreeSet<Incarnation>>,
     /// They have said that they are leaving.
     leaving: Mutex<BTreeSet<Incarnation>>,
+    /// Until when each may count on being waited for.
+    respites: Mutex<BTreeMap<Incarnation, Instant>>,
     /// The programs that each, or its node, last said were running.
     running: Mutex<BTreeMap<Incarnation, Vec<Ino>>>,
     /// The nodes' own connections, for as long as those are open.
@@ -84,9 +88,12 @@ impl Wardens {
     /// For a node whose lease is over.
     pub fn lingers(&self, who: Incarnation, seat: &Seat) -> bool {
         let may_be_there = self.sought.lock().get(&who) == Some(&true);
-        self.lines.lock().get(&who).map_or(may_be_there, |line| {
+        let has_respite = self.respites.lock().contains_key(&who) && !self.has_gone(who);
+        self.lines.lock().get(&who).map_or(may_be_there || has_respite, |line| {
             line.cleared.load(Ordering::Relaxed) != question(seat)
-                && (!line.is_unreachable.load(Ordering::Relaxed) || line.is_inherited && may_be_there)
+                && (has_respite
+                    || !line.is_unreachable.load(Ordering::Relaxed)
+                    || line.is_inherited && may_be_there)
         })
     }
 }
@@ -175,6 +182,13 @@ impl Members {
         self.note_sign_of_life(who);
         let listed = Listed::new(&self.wardens, who, is_inherited);
         let line = &listed.2;
+        let (sweeping, mut is_sweeping) = tokio::sync::watch::channel(Duration::ZERO);
+        let granting = async {
+            while is_sweeping.changed().await.is_ok() {
+                let asked = *is_sweeping.borrow_and_update();
+                self.grant_respite(who, asked, &outbox).await;
+            }
+        };
         let listening = async {
             loop {
                 match reader.read().await.inspect_err(|why| listed.note_end(why))? {
@@ -187,6 +201,7 @@ impl Members {
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
                     FromWarden::Running(inos) => self.note_running(who, inos),
+                    FromWarden::Sweeping(asked) => _ = sweeping.send(asked),
                     FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
                     FromWarden::NodeDied => {
                         self.with_roster(|roster| {
@@ -201,6 +216,19 @@ impl Members {
             biased;
             broken = listening => broken,
             () = self.ask_warden(who, line, &outbox, delivery) => Ok(()),
+            () = granting => Ok(()),
+        }
+    }
+
+    /// A successor waits a lease from when it took the lead, so only one who still leads may give this.
+    async fn grant_respite(&self, who: Incarnation, asked: Duration, outbox: &Outbox) {
+        let length = self.settings.lease.min(LONGEST_DEAFNESS) / 2;
+        let has_its_locks = |roster: &mut Roster| {
+            roster.seats.get(&who).is_some_and(|seat| !seat.closing) && !roster.is_forfeiting(who)
+        };
+        if self.volume.arbiter().confirm_lead().await.is_ok() && self.with_roster(has_its_locks) {
+            self.wardens.respites.lock().insert(who, self.env.now() + with_slack(length));
+            outbox.send(&ToWarden::Respite { asked, length });
         }
     }
 
@@ -340,6 +368,7 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
     let (mut searches, Members { env, settings, wardens, .. }) = (FuturesUnordered::new(), &*members);
     loop {
         env.sleep(settings.heartbeat.min(settings.lease / 8)).await;
+        wardens.respites.lock().retain(|_, until| env.now() < *until);
         while let Some(Some(())) = searches.next().now_or_never() {}
         let mut ports = members.published.read().state.wardens.clone();
         let away = BTreeSet::from_iter(members.published.read().state.away.keys().copied());

@@ -386,6 +386,8 @@ scenarios! {
         a_node_that_is_cut_off_with_thousands_of_dirty_pages_loses_the_clean_and_keeps_its_stores: "--nodes 2 --servers 1 --set lease=6s",
         stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount: "--nodes 2 --servers 1 --set lease=6s",
         a_mount_ends_if_its_pages_cannot_go_though_its_node_runs: "--nodes 2 --servers 1",
+        a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time: "--nodes 2 --servers 1",
+        a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail: "--nodes 2 --servers 1",
         stores_that_were_held_on_a_full_volume_are_kept: "--nodes 2 --servers 1 --size 128MiB --set lock_idle_time=1h",
         on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept: "--nodes 2 --servers 1 --size 128MiB",
         stores_that_were_held_and_failed_fail_the_sync: "--nodes 2 --servers 1 --size 128MiB",

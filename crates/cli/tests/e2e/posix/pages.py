@@ -4,6 +4,7 @@ No process is started while a node is paused or cut off: it would close our file
 """
 
 import ctypes
+import errno
 import mmap
 import os
 import re
@@ -71,10 +72,10 @@ def start_waiting(calls):
 
 
 @contextlib.contextmanager
-def cut_off(node):
+def cut_off(*pids):
     """From everybody. Other processes keep the connections that they have."""
     listed = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
-    ports = ", ".join(re.findall(rf":(\d+) +\S+ +users:.*pid={node},", listed))
+    ports = ", ".join(re.findall(rf":(\d+) +\S+ +users:.*pid=(?:{'|'.join(map(str, pids))}),", listed))
     rules = f"tcp flags & (syn | ack) == syn drop; tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop;"
     cut, heal = (subprocess.Popen(["nft", "-f", "-"], stdin=subprocess.PIPE, text=True) for _ in range(2))
     cut.communicate(f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}")
@@ -159,19 +160,35 @@ def stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount():
     same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], expected)
 
 
-def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
-    """Its answers to the write-backs don't get out."""
-    allow_dirty_bytes(pid_of("node-0"), 128 * MiB)
-    node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
-    same({pages.read(page) for page in range(6000)}, {b"o"})
-    with holder_of_answers(node) as hold_answers, cut_off(node):
-        pages.store(page for page in range(6000) if page not in clean)
+def withhold_write_backs(count, is_warden_heard):
+    """The node runs, and is cut off. Its answers to the write-backs don't get out. Gives the error of the next sync."""
+    node = pid_of("node-0")
+    warden = int(subprocess.check_output(["pgrep", "-P", str(node), "-f", "warden"]))
+    allow_dirty_bytes(node, 128 * MiB * count // 6000)
+    pages, clean = Pages(count), range(0, count, 100)
+    same({pages.read(page) for page in range(count)}, {b"o"})
+    with holder_of_answers(node) as hold_answers, cut_off(node, *([] if is_warden_heard else [warden])):
+        pages.store(page for page in range(count) if page not in clean)
         hold_answers()
         pages.overwrite(clean)
         same(pages.cached(clean), [])
-    with fails("ENOTCONN"):
-        os.fsync(pages.ours)
+    error = libc.fsync(pages.ours) and errno.errorcode[ctypes.get_errno()]
     eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
+    return error
+
+
+def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
+    """No leader gives its warden more time."""
+    same(withhold_write_backs(6000, is_warden_heard=False), "ENOTCONN")
+
+
+def a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time():
+    same(withhold_write_backs(14000, is_warden_heard=True), "ENOTCONN")
+
+
+def a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail():
+    """The node hears of its fence, and ends, at about the time of the sync."""
+    assert withhold_write_backs(6000, is_warden_heard=True) in ("EIO", "ECONNABORTED", "ENOTCONN")
 
 
 def fill(mount):
