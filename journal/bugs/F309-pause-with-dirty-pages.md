@@ -17,7 +17,7 @@ A sweep that has run out of threads asks no more, so it ends the mount as before
 
 **What is left.** A node that is paused, and whose warden reaches no leader either, has the old deadline. The leader will go ahead without it, so the choice there is between the unsynced stores and stale pages.
 
-**Tests.** `pause-ends-a-mount-with-dirty-pages`. `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` had 6,000 pages and a warden in touch, whose pages now can go. It cuts the warden off too, and asserts the same.
+**Tests.** `pause-ends-a-mount-with-dirty-pages`. `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` had 6,000 pages and a warden in touch, whose pages now can go. It has 20,000, cuts the warden off too, and asserts the same.
 `a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time` does so with the warden in touch, and `a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail` has the former case.
 
 **Cost.** Two messages in protocol 17. Whoever needs that node's locks waits for the longer sweep. The warden may have 12,544 threads meanwhile, in place of 4,096.

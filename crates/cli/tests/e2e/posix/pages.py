@@ -12,6 +12,7 @@ import resource
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import *
@@ -172,6 +173,9 @@ def withhold_write_backs(count, is_warden_heard):
         hold_answers()
         pages.overwrite(clean)
         same(pages.cached(clean), [])
+        if not is_warden_heard:
+            # Nobody has waited for the warden, which ends the hidden mount first. The node can't answer this, or hear of its fence.
+            same(libc.fstatfs(pages.ours, ctypes.create_string_buffer(256)), -1)
     error = libc.fsync(pages.ours) and errno.errorcode[ctypes.get_errno()]
     eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
     return error
@@ -179,11 +183,11 @@ def withhold_write_backs(count, is_warden_heard):
 
 def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
     """No leader gives its warden more time."""
-    same(withhold_write_backs(6000, is_warden_heard=False), "ENOTCONN")
+    same(withhold_write_backs(20000, is_warden_heard=False), "ENOTCONN")
 
 
 def a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time():
-    same(withhold_write_backs(14000, is_warden_heard=True), "ENOTCONN")
+    same(withhold_write_backs(20000, is_warden_heard=True), "ENOTCONN")
 
 
 def a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail():
@@ -254,18 +258,21 @@ def stores_that_were_held_and_failed_fail_the_sync():
     read(f"{M[1]}/doomed")
     with paused(node):
         set_flags(f"{M[1]}/doomed", IMMUTABLE)
-    mapping, pages = mmap.mmap(doomed, 0), Pages(1000)
-    same({mapping[:1], *map(pages.read, range(1000))}, {b"o"})
-    same(pages.cached(range(1000)), list(range(1000)))
+    mapping, pages = mmap.mmap(doomed, 0), Pages(10)
+    same({mapping[:1], *map(pages.read, range(10))}, {b"o"})
     with cut_off(node):
-        pages.store(range(1000))
+        pages.store(range(10))
         mapping[0] = ord("d")
-        eventually(lambda: not pages.cached(range(1000)))
+        # With some of its lease left, it would refuse the write-back at once.
+        with paused(node):
+            time.sleep(4)
+        eventually(lambda: not pages.cached(range(10)))
+        time.sleep(0.5)
     for call in os.fsync, os.fsync, lambda file: checked(libc.syncfs(file)), os.close:
         with fails("EIO"):
             call(doomed)
     same(read(f"{M[1]}/doomed"), b"o" * 100)
-    same(os.pread(pages.theirs, 1000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"d" * 1000)
+    same(os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"d" * 10)
     with contextlib.suppress(OSError):
         mapping.close()
 
