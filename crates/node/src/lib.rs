@@ -58,9 +58,9 @@ pub use crate::cold::{Moved, Pruned};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions,
-    Place, Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
-    WriteBack, Writer, Written,
+    Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, NFS_MARKER, New, Owner,
+    Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr, SetTime, Tagger, Told, Turn,
+    Usage, Whence, Whereabouts, WriteBack, Writer, Written,
 };
 pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};

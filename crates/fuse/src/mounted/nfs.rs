@@ -19,16 +19,13 @@ use std::collections::BTreeMap;
 use fuser::{FileAttr, FileHandle, ReplyAttr, ReplyEntry};
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, Result};
+use shoal_node::{Attr, Error, FileType, NFS_MARKER, Result, SMB_MARKER};
 
 use super::Mounted;
 use super::replies::NO_TIME;
 use crate::convert;
 
-/// An unlisted link to an empty file. The packaged configuration includes it, so Ganesha starts on no other mount.
-const MARKER_NAME: &[u8] = b".made-by-shoal-mount--nfs";
-/// Likewise for Samba, which looks for it at each connection. Any directory can be a share, so each has it.
-const SMB_MARKER_NAME: &[u8] = b".made-by-shoal-mount--smb";
+/// What the markers lead to. The packaged configurations look for them, so Ganesha and Samba serve no other mount.
 const MARKER_TARGET: &[u8] = b"/dev/null";
 /// These numbers are among those of stand-ins (`rings/tickets.rs`), which the node takes for deleted files.
 const MARKER: Ino = Ino(0b1011 << 60);
@@ -80,7 +77,7 @@ impl Substitute {
 
 /// Whether the mount with this root was made with `--nfs`.
 pub fn is_for_nfs(root: &std::path::Path) -> bool {
-    let name: &std::ffi::OsStr = std::os::unix::ffi::OsStrExt::from_bytes(MARKER_NAME);
+    let name: &std::ffi::OsStr = std::os::unix::ffi::OsStrExt::from_bytes(NFS_MARKER);
     rustix::fs::lstat(root.join(name)).is_ok_and(|found| found.st_ino == MARKER.0)
 }
 
@@ -177,12 +174,13 @@ impl Mounted {
             let own = batches.iter_mut().filter(|batch| (batch.dir, batch.thread) == (dir, thread));
             own.for_each(|batch| batch.last_found = Some(found.clone()));
         }
-        if is_missing && self.terms.options.smb && name == SMB_MARKER_NAME {
+        let options = &self.terms.options;
+        if options.smb && name == SMB_MARKER || options.nfs && (dir, name) == (Ino::ROOT, NFS_MARKER) {
+            // It hides whatever a user has put there with an earlier release.
+            found.iter().for_each(|found| self.withhold(found.ino));
             return Some(Substitute::File(MARKER));
-        } else if !self.terms.options.nfs {
+        } else if !options.nfs {
             return None;
-        } else if is_missing && (dir, name) == (Ino::ROOT, MARKER_NAME) {
-            return Some(Substitute::File(MARKER));
         }
         let is_first = self.listed.with_fate(thread, (dir, name), |fate| matches!(fate, Fate::Listed))?;
         // Threads that we can't see are all 0, so this one may be listing nothing.

@@ -76,6 +76,13 @@ impl Acl {
         })
     }
 
+    /// The permissions that some named user or group lacks.
+    fn denied_by_name(&self, owner: u32) -> u16 {
+        let named =
+            self.0.iter().filter(|rule| rule.class == GROUP || rule.class == USER && rule.id != owner);
+        named.fold(0, |denied, rule| denied | !rule.allows & 7)
+    }
+
     /// The rules that mirror the mode, each with its triplet's shift.
     fn mirrors(&mut self) -> impl Iterator<Item = (&mut Rule, u16)> {
         let group = if self.find(MASK).is_some() { MASK } else { OWNING_GROUP };
@@ -100,6 +107,21 @@ impl File {
         let acl = if txn.state.folds_acls { self.xattr(txn, ACCESS_ACL)? } else { None };
         let safe = acl.map_or(0o777, |acl| Acl::decode(&acl).map_or(0o700, |acl| acl.safe_mode(self.uid)));
         Ok(self.mode & (!0o777 | safe))
+    }
+
+    /// What to store for a mode that was derived from the [shown one](File::shown_mode). Linux skips an ACL whose mask is
+    /// empty, and so its denials. The mask may only have seemed empty, to this call or to an earlier one. So it keeps the
+    /// bits that others are given, and without any of those, others gain nothing that the ACL denies to somebody.
+    pub fn unfolded(&self, txn: &Txn, mode: u16) -> Step<u16> {
+        let (mask, others) = (self.mode & 0o070, mode & 0o007);
+        if !txn.state.folds_acls || (mode | self.shown_mode(txn)?) & 0o070 != 0 || others == 0 {
+            return Ok(mode);
+        }
+        let Some(acl) = self.xattr(txn, ACCESS_ACL)? else { return Ok(mode) };
+        let kept = mask & others << 3;
+        let had = if mask == 0 { self.mode & 0o007 } else { 0 };
+        let lifts_a_denial = kept == 0 && others & !had & Acl::decode(&acl)?.denied_by_name(self.uid) != 0;
+        if lifts_a_denial { Err(Error::NotPermitted.into()) } else { Ok(mode | kept) }
     }
 
     pub fn set_acl(&mut self, txn: &mut Txn, name: &[u8], value: Option<&[u8]>) -> Step<()> {

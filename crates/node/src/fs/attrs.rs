@@ -94,16 +94,6 @@ impl File {
         Attr { mode: self.shown_mode(txn).unwrap_or(self.mode & !0o077), ..attr }
     }
 
-    /// What to store for a mode that was derived from the [shown one](File::shown_mode). Linux skips an ACL whose mask is
-    /// empty, and so its denials. A mask that only seemed empty therefore keeps the bits that others are given.
-    fn unfolded(&self, txn: &Txn, mode: u16) -> Step<u16> {
-        let (mask, others) = (self.mode & 0o070, mode & 0o007);
-        if (mode | self.shown_mode(txn)?) & 0o070 != 0 || mask == 0 || others == 0 {
-            return Ok(mode);
-        }
-        Ok(mode | Some(mask & others << 3).filter(|kept| *kept != 0).ok_or(Error::NotPermitted)?)
-    }
-
     /// A mapped hole that could have been stored to counts as used, as it counts as data in `seek`.
     fn attr_with_stores(&self, state: &State) -> Attr {
         let (stored, all) = (self.stored_attr(), self.size.div_ceil(SECTOR));

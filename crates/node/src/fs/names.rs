@@ -22,6 +22,11 @@ use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
 use crate::{Error, Node, Result, is_reserved};
 
+/// A mount for NFS has an unlisted link of this name in its root, and one for SMB has the other in each directory. Their
+/// servers take these for proof of the mount's kind, and Ganesha reads its own as configuration. So no file is given either.
+pub const NFS_MARKER: &[u8] = b".made-by-shoal-mount--nfs";
+pub const SMB_MARKER: &[u8] = b".made-by-shoal-mount--smb";
+
 /// Locks a name, and gives its key and what it names.
 pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key, Option<Entry>)> {
     if name.len() > MAX_NAME {
@@ -35,6 +40,10 @@ pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key,
     let entry = txn.decode(&key, Entry::decode)?;
     if entry.is_none() && intent == Intent::Write && is_reserved(dir, name) {
         return Err(Problem::ReadOnly.into());
+    }
+    let is_marker = name == SMB_MARKER || (dir, name) == (Ino::ROOT, NFS_MARKER);
+    if entry.is_none() && intent == Intent::Write && is_marker {
+        return Err(Error::NotPermitted.into());
     }
     Ok((key, entry))
 }
