@@ -7,10 +7,12 @@
 **The fix.** Each heartbeat says whether its node *presses*: a program is waiting, and every disk has answered since (`node/waits.rs`). A silent node loses nothing while no node that is heard presses.
 After an outage a node waits a lease before it presses, since the other may take longer to dial the store again. The same rule keeps a guess, a chore, or the old request of a paused node from fencing anybody, even after a failover.
 
-The leader doesn't match askers with holders, which lock servers would have to report. So a healthy node that has long been waiting for something else, such as a file lock, counts too.
+At first any wait pressed for every lock. A review found that a healthy node's wait for some file lock, which can last for days, then undid the fix.
+So a heartbeat now says whether its node waits for keys or only for file locks, and the leader matches each wait for a file lock with its own holder.
+Waits for keys are still not matched, which lock servers would have to report. They end within a lease, and what is then taken is only what some program has asked for.
 
-**Test.** `store-that-only-the-leader-reaches`.
+Both ends look once a heartbeat, and so missed most tries of a loop of `flock -w 0.1`. Now the leader counts a withdrawn call in its next round, and its node goes on pressing for file locks for `absence_timeout`.
+
+**Tests.** `store-that-only-the-leader-reaches`, `store-outage-beside-a-wait-for-a-lock`, `brief-waits-for-a-silent-nodes-lock`.
 
 **The cost.** A call that meets a node whose lease is already over waits about a heartbeat longer. A node that waits asks each disk four times a lease.
-
-**What is left,** by reading: a healthy node's wait for any file lock counts as a need of every lock. [A patch](../patches/F308.patch) has a fix and trials for that, and has never been compiled.

@@ -521,8 +521,7 @@ pub enum Call {
         served: crate::status::Served,
         /// The quotas under which it has had changes for longer than a commit should take.
         behind: release::Since<17, Vec<crate::quota::Subject>>,
-        /// None of its programs is waiting, or it lacks a store. So no silent node need lose a lock for its sake.
-        is_patient: release::Since<17, bool>,
+        presses: release::Since<17, Presses>,
     },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.
@@ -580,6 +579,15 @@ pub enum Call {
     Totals(crate::totals::Request),
     /// [`Reply::Keys`] of spans with data on the disk that is leaving.
     SpansToMove,
+}
+
+/// What a silent node may lose for another's sake. That one's programs must be waiting for it, and it must reach every store.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Presses {
+    ForNothing,
+    ForFileLocks,
+    #[default]
+    ForAnyLock,
 }
 
 impl Call {

@@ -139,7 +139,10 @@ impl Core {
                 // We were fenced, holding nothing.
                 Either::Left((Err(Canceled), _)) => {}
                 Either::Right(((), answer)) => {
-                    self.with(|state| state.link.withdraw(id));
+                    self.with(|state| {
+                        state.link.gave_up = Some(self.env.now());
+                        state.link.withdraw(id)
+                    });
                     break answer.await.unwrap_or(Reply::Busy);
                 }
             }

@@ -14,7 +14,7 @@ use shoal_format::key::range;
 use shoal_format::lock::Need;
 use shoal_format::release::Since;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
+use shoal_format::wire::{Call, Grant, Notice, Presses, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use crate::lock_servers::LockServers;
@@ -28,9 +28,11 @@ pub struct Link {
     /// For each heartbeat to say.
     pub has_unsafe_sendfile: bool,
     /// Likewise: see [`crate::waits`].
-    pub presses: bool,
+    pub presses: Presses,
     /// When a server last had a program's request made again, in place of keeping it waiting.
     pub put_off: Option<Instant>,
+    /// When a program last stopped waiting for a file lock. It may try again and again, each time too briefly to be noticed.
+    pub gave_up: Option<Instant>,
     /// The leader that last welcomed us.
     pub leader: String,
     outbox: Option<Outbox>,
@@ -172,20 +174,29 @@ impl Link {
         self.pending.len()
     }
 
-    /// Whether a request that a program may be waiting for has had no answer for so long.
-    pub fn has_waited(&self, time: Duration, now: Instant) -> bool {
-        let mut old = self.pending.values().filter(|it| now - it.sent >= time);
-        self.put_off.is_some_and(|last| now - last <= 4 * time)
-            || old.any(|pending| match &pending.message {
-                ToServer::Call {
-                    call: Call::Heartbeat { .. } | Call::ManageSnapshots(_) | Call::Totals(_),
-                    ..
-                } => false,
-                ToServer::Acquire { needs, .. } => needs.iter().any(|need| !need.is_optional.0),
-                ToServer::Look { need: Some(need), .. } => !need.is_optional.0,
-                ToServer::Walk { walk, .. } => walk.for_user.is_none(),
-                _ => true,
-            })
+    /// What programs may have been waiting for, for so long.
+    pub fn waits(&self, time: Duration, now: Instant) -> Presses {
+        let kind = |pending: &Pending| match &pending.message {
+            ToServer::Call { call: Call::FileLock(_), .. } => Presses::ForFileLocks,
+            ToServer::Call { call: Call::Claim(_) | Call::Inodes { .. } | Call::Announce(..), .. } => {
+                Presses::ForAnyLock
+            }
+            ToServer::Call { .. } => Presses::ForNothing,
+            ToServer::Acquire { needs, .. } if needs.iter().all(|need| need.is_optional.0) => {
+                Presses::ForNothing
+            }
+            ToServer::Look { need: Some(need), .. } if need.is_optional.0 => Presses::ForNothing,
+            ToServer::Walk { walk, .. } if walk.for_user.is_some() => Presses::ForNothing,
+            _ => Presses::ForAnyLock,
+        };
+        if self.put_off.is_some_and(|last| now - last <= 4 * time) {
+            return Presses::ForAnyLock;
+        }
+        self.pending
+            .values()
+            .filter(|it| now - it.sent >= time)
+            .map(kind)
+            .fold(Presses::ForNothing, Presses::max)
     }
 
     /// Whether a call of this kind is unanswered.
@@ -255,7 +266,7 @@ impl State {
                 has_unsafe_sendfile,
                 served: self.served(),
                 behind: Since(self.quotas_behind()),
-                is_patient: Since(!self.link.presses),
+                presses: Since(self.link.presses),
             },
             now,
         )
@@ -434,7 +445,7 @@ impl Core {
             has_unsafe_sendfile: false,
             served: self.with(|state| state.served()),
             behind: Since(self.with(|state| state.quotas_behind())),
-            is_patient: Since(self.with(|state| !state.link.presses)),
+            presses: Since(self.with(|state| state.link.presses)),
         })
         .await
         .map(drop)

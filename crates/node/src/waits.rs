@@ -11,9 +11,9 @@ use futures::future::{join_all, try_join_all};
 use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_format::accounts::Standing;
-use shoal_format::wire::{Call, Neighbours, Notice, Reply};
+use shoal_format::wire::{Call, Neighbours, Notice, Presses, Reply};
 
-use crate::state::Core;
+use crate::state::{Core, State};
 use crate::{Node, Result};
 
 impl Node {
@@ -54,24 +54,31 @@ impl Core {
 
 pub async fn keep_judging(core: &Core) -> Infallible {
     let Core { env, volume, .. } = core;
-    let mut outage_ended: Option<Instant> = None;
+    let (mut asked, mut outage_ended) = (env.now(), None::<Instant>);
+    core.with(|state| state.link.presses = Presses::ForNothing);
     loop {
         let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
-        // A wait for a file lock can last for days.
-        env.sleep(if core.with(|state| state.link.presses) { lease / 4 } else { interval }).await;
-        let is_waiting = core.with(|state| state.link.has_waited(interval / 2, env.now()));
-        if is_waiting {
+        env.sleep(interval).await;
+        let (waits, told) = core.with(|State { link, settings, .. }| {
+            let may_retry = link.gave_up.is_some_and(|last| env.now() - last < settings.absence_timeout);
+            let least = if may_retry { Presses::ForFileLocks } else { Presses::ForNothing };
+            (link.waits(interval / 2, env.now()).max(least), link.presses)
+        });
+        // A wait for a file lock can last for days, so the disks are then asked less often.
+        if waits > told || waits > Presses::ForNothing && env.now() - asked >= lease / 4 {
+            asked = env.now();
             let mut hearing = pin!(core.hear_every_disk());
             if env.timeout(lease / 2, &mut hearing).await.is_err() {
-                core.with(|state| state.link.presses = false);
+                core.with(|state| state.link.presses = Presses::ForNothing);
                 hearing.await;
                 outage_ended = Some(env.now());
             }
             outage_ended = volume.disks().map(|disk| disk.outage_ended()).fold(outage_ended, Option::max);
         }
-        let presses = is_waiting && outage_ended.is_none_or(|ended| env.now() - ended > lease);
+        let is_sound = outage_ended.is_none_or(|ended| env.now() - ended > lease);
+        let presses = if is_sound { waits } else { Presses::ForNothing };
         core.with(|state| {
-            if !std::mem::replace(&mut state.link.presses, presses) && presses && state.may_beat() {
+            if std::mem::replace(&mut state.link.presses, presses) < presses && state.may_beat() {
                 drop(state.heartbeat());
             }
         });

@@ -88,11 +88,9 @@ struct State {
     wakeups: Wakeups,
 }
 
-/// Whom somebody is waiting for.
+/// Whom somebody is waiting for, for locks of one kind.
 pub struct Awaited {
-    /// For their locks on keys, and for their programs' locks on files.
     pub holders: BTreeSet<Holder>,
-    pub file_lockers: BTreeSet<Holder>,
     /// The nodes that have yet to declare their locks, since any request may be for one of those.
     pub undeclared: bool,
 }
@@ -266,13 +264,18 @@ impl Locks {
     }
 
     pub fn awaited(&self) -> Awaited {
-        let State { table, file_locks, tallies, .. } = &*self.state.lock();
+        let State { table, tallies, .. } = &*self.state.lock();
         Awaited {
             holders: &table.awaited() | &tallies.awaited(),
-            file_lockers: file_locks.awaited(table.silent()),
-            undeclared: table.is_recovering()
-                && (tallies.awaits_recovery || table.counts().1 + file_locks.waiter_count() > 0),
+            undeclared: table.is_recovering() && (tallies.awaits_recovery || table.counts().1 > 0),
         }
+    }
+
+    /// For each round of the leader's watch.
+    pub fn awaited_for_file_locks(&self, askers: &BTreeSet<Holder>) -> Awaited {
+        let State { table, file_locks, .. } = &mut *self.state.lock();
+        let undeclared = file_locks.holds_back(askers);
+        Awaited { holders: file_locks.awaited(table.silent(), askers), undeclared }
     }
 
     pub fn may_write(&self, holder: Holder) -> bool {

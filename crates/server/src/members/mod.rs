@@ -36,7 +36,7 @@ use shoal_env::{Delivery, Env, Instant, Mark, Milestone, Packets, Signal};
 use shoal_format::accounts::Standing;
 use shoal_format::record::Record;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::ToNode;
+use shoal_format::wire::{Presses, ToNode};
 use shoal_format::{ExtentSet, Incarnation, Settings};
 use tracing::warn;
 
@@ -238,7 +238,6 @@ pub async fn watch(
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
         members.locks.tick(silent).await;
-        let awaited = members.locks.awaited();
         let verdict = members.with_roster(|roster| {
             assign_sweeps(&members, roster);
             retelling.go_on(&members, roster, now);
@@ -252,7 +251,7 @@ pub async fn watch(
             } else if is_wanted {
                 return Verdict::StepAside;
             }
-            judge(&members, roster, &retelling, &outages, &awaited, may_step_aside, now)
+            judge(&members, roster, &retelling, &outages, may_step_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -283,7 +282,6 @@ fn judge(
     roster: &mut Roster,
     retelling: &Retelling,
     outages: &Outages,
-    awaited: &Awaited,
     may_step_aside: bool,
     now: Instant,
 ) -> Verdict {
@@ -319,17 +317,23 @@ fn judge(
     }
 
     let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
-    let is_anyone_pressing = open().any(|(_, seat)| seat.presses && now - seat.last_heard <= settings.lease);
+    let pressing = |least| {
+        open().filter(move |(_, seat)| seat.presses >= least && now - seat.last_heard <= settings.lease)
+    };
+    let are_keys_needed = pressing(Presses::ForAnyLock).next().is_some();
+    let askers = pressing(Presses::ForFileLocks).filter_map(|(_, seat)| seat.holder).collect();
+    let (keys, file_locks) = (members.locks.awaited(), members.locks.awaited_for_file_locks(&askers));
     let (mut silent, mut must_move) = (Vec::new(), false);
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let is_among = |holders: &BTreeSet<_>| seat.holder.is_some_and(|holder| holders.contains(&holder));
-        let is_fence_needed = seat.undeclared && awaited.undeclared
-            || is_among(&awaited.file_lockers)
-            || members.lock_servers.await_hello_of(*who)
-            || members.notices.awaits_commit_of(*who);
-        let is_awaited =
-            is_fence_needed || is_among(&awaited.holders) || members.lock_servers.await_node(*who);
-        let is_needed = is_awaited && is_anyone_pressing;
+        let is_among = |awaited: &Awaited| {
+            seat.undeclared && awaited.undeclared
+                || seat.holder.is_some_and(|it| awaited.holders.contains(&it))
+        };
+        let is_fence_needed = is_among(&file_locks)
+            || are_keys_needed
+                && (members.lock_servers.await_hello_of(*who) || members.notices.awaits_commit_of(*who));
+        let is_needed =
+            is_fence_needed || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who));
         let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_env::{Instant, Outbox};
 use shoal_format::spread::LockMap;
 use shoal_format::state::State;
-use shoal_format::wire::ToNode;
+use shoal_format::wire::{Presses, ToNode};
 use shoal_format::{Incarnation, Settings};
 
 use super::forfeits::Forfeit;
@@ -37,8 +37,8 @@ pub struct Seat {
     pub last_heard: Instant,
     /// When any bytes last came from it.
     last_bytes: Option<Instant>,
-    /// By its last heartbeat, one of its programs may be waiting, and it reaches every store.
-    pub presses: bool,
+    /// As of its last heartbeat.
+    pub presses: Presses,
     /// It may hold locks from an earlier leader or map, and hasn't said which.
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
@@ -65,7 +65,7 @@ impl Seat {
             holder: None,
             last_heard: now,
             last_bytes: None,
-            presses: false,
+            presses: Presses::ForNothing,
             undeclared: false,
             closing: false,
             died: None,

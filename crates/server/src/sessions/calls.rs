@@ -22,7 +22,7 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, behind, is_patient } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, behind, presses } => {
                 let now = parts.env.now();
                 let doubts =
                     behind.0.into_iter().map(|subject| (subject, now + parts.settings.longest_silence()));
@@ -31,7 +31,7 @@ impl Session<'_> {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {
                         seat.last_heard = now;
-                        seat.presses = !is_patient.0;
+                        seat.presses = presses.0;
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
                         seat.served = seat.served.max(Some(served));
                     });

@@ -41,8 +41,10 @@ pub struct FileLocks {
     by_id: BTreeSet<(Holder, u64, u64)>,
     by_process: BTreeSet<(Holder, u64, u64)>,
     by_blocker: BTreeSet<(Owner, u64)>,
-    /// How many calls each holder is the blocker of.
-    blocked: BTreeMap<Holder, usize>,
+    /// How many calls each holder is the blocker of, by their caller.
+    blocked: BTreeMap<(Holder, Holder), usize>,
+    /// The callers that have withdrawn a call since we last said whom they await, each with its blocker.
+    given_up: BTreeSet<(Holder, Option<Holder>)>,
     /// The connections that have made a call, and aren't broken.
     callers: BTreeSet<Holder>,
     chores: VecDeque<Chore>,
@@ -166,7 +168,8 @@ impl FileLocks {
     /// Ends a call, unless it has been answered.
     pub fn withdraw(&mut self, from: Holder, id: u64) {
         if let Some(&(.., ticket)) = self.by_id.range((from, id, 0)..=(from, id, u64::MAX)).next() {
-            self.remove(ticket);
+            let blocker = self.remove(ticket).blocker;
+            self.given_up.insert((from, blocker.map(|(holder, _)| holder)));
             self.messages.push((from, ToNode::Reply { id, reply: Reply::Busy }));
         }
     }
@@ -176,18 +179,31 @@ impl FileLocks {
         self.begin(Chore::CaughtUp(doubt.number, holder));
     }
 
-    /// The blockers. Where one is `silent`, the others in the same call's way are added, so that
-    /// many dead nodes are fenced together and not in turn.
-    pub fn awaited(&self, silent: &BTreeSet<Holder>) -> BTreeSet<Holder> {
-        let (mut awaited, limit) = (BTreeSet::from_iter(self.blocked.keys().copied()), self.steps() + STEPS);
-        for holder in silent.iter().filter(|holder| self.blocked.contains_key(holder)) {
+    /// Whether the recovery holds up a call of one of these.
+    pub fn holds_back(&self, askers: &BTreeSet<Holder>) -> bool {
+        let has_call = |asker: &Holder| {
+            self.by_id.range((*asker, 0, 0)..).next().is_some_and(|(from, ..)| from == asker)
+                || self.given_up.contains(&(*asker, None))
+        };
+        self.recovering && askers.iter().any(has_call)
+    }
+
+    /// The blockers of the calls of `askers`. Where one is `silent`, the others in the same call's way are added, so that
+    /// many dead nodes are fenced together and not in turn. A wait that was too short for us to see counts once.
+    pub fn awaited(&mut self, silent: &BTreeSet<Holder>, askers: &BTreeSet<Holder>) -> BTreeSet<Holder> {
+        let given_up = std::mem::take(&mut self.given_up).into_iter();
+        let pairs = self.blocked.keys().copied().chain(given_up.filter_map(|(asker, by)| Some((by?, asker))));
+        let mut awaited =
+            BTreeSet::from_iter(pairs.filter(|(_, asker)| askers.contains(asker)).map(|it| it.0));
+        let limit = self.steps() + STEPS;
+        for holder in &(silent & &awaited) {
             let first = LockOwner { ino: Ino(0), family: Family::Flock, id: 0 };
             let calls =
                 self.by_blocker.range(((*holder, first), 0)..).take_while(|((of, _), _)| of == holder);
-            for (_, ticket) in calls.take_while(|_| self.steps() < limit) {
-                awaited.extend(
-                    self.in_the_way(&self.requests[ticket], BLOCKERS).iter().map(|(holder, _)| holder),
-                );
+            let calls = calls.take(STEPS as usize).map(|(_, ticket)| &self.requests[ticket]);
+            for call in calls.filter(|call| askers.contains(&call.from)).take_while(|_| self.steps() < limit)
+            {
+                awaited.extend(self.in_the_way(call, BLOCKERS).iter().map(|(holder, _)| holder));
             }
         }
         awaited
@@ -291,10 +307,10 @@ impl FileLocks {
                     self.messages.push((holder, ToNode::Doubt(Ticket { ino: owner.ino, number: ticket })));
                 }
                 self.by_process.extend(request.process().map(|(holder, process)| (holder, process, ticket)));
-                let earlier = request.blocker.replace(blocker);
-                self.unblock(ticket, earlier);
+                let (from, earlier) = (request.from, request.blocker.replace(blocker));
+                self.unblock(ticket, from, earlier);
                 self.by_blocker.insert((blocker, ticket));
-                *self.blocked.entry(holder).or_default() += 1;
+                *self.blocked.entry((holder, from)).or_default() += 1;
             }
         }
     }
@@ -303,17 +319,17 @@ impl FileLocks {
         let request = self.requests.remove(&ticket).expect("the call is unanswered");
         self.by_id.remove(&(request.from, request.id, ticket));
         request.process().map(|(holder, process)| self.by_process.remove(&(holder, process, ticket)));
-        self.unblock(ticket, request.blocker);
+        self.unblock(ticket, request.from, request.blocker);
         request
     }
 
-    fn unblock(&mut self, ticket: u64, blocker: Option<Owner>) {
+    fn unblock(&mut self, ticket: u64, from: Holder, blocker: Option<Owner>) {
         let Some(blocker @ (holder, _)) = blocker else { return };
         self.by_blocker.remove(&(blocker, ticket));
-        let count = self.blocked.get_mut(&holder).expect("each call is counted");
+        let count = self.blocked.get_mut(&(holder, from)).expect("each call is counted");
         *count -= 1;
         if *count == 0 {
-            self.blocked.remove(&holder);
+            self.blocked.remove(&(holder, from));
         }
     }
 

@@ -48,7 +48,7 @@ fn a_call_is_refused_only_once_the_holder_has_caught_up() {
     locks.call(b, 2, take(0..1, false), START);
     locks.call(b, 3, take(9..20, false), START);
     assert_eq!(said(&mut locks), ["1: Done", "doubt", "doubt"]);
-    assert_eq!(locks.awaited(&[].into()), [a].into());
+    assert_eq!(locks.awaited(&[].into(), &[b].into()), [a].into());
 
     locks.call(a, 4, unlock(0..5), START);
     locks.caught_up(a, Ticket { ino: FILE, number: 2 });
@@ -126,7 +126,7 @@ fn no_call_takes_longer_for_the_many_owners_and_waiters_of_one_file() {
             locks.call(from, id, LockCall::Take { lock: own_byte(id), wait: true }, START)
         });
     }
-    assert_eq!(bounded(&mut locks, |locks| locks.awaited(&[a].into())), [a].into());
+    assert_eq!(bounded(&mut locks, |locks| locks.awaited(&[a].into(), &[b, c].into())), [a].into());
     bounded(&mut locks, |locks| locks.hang_up(b));
     bounded(&mut locks, |locks| locks.depart(&[a]));
     assert!(locks.is_behind());
@@ -150,5 +150,16 @@ fn silent_nodes_that_share_a_lock_are_all_awaited_at_once() {
         assert!(enter(&mut locks, reader, None, &[FileLock { exclusive: false, ..exclusive(0..1) }]));
     }
     locks.call(writer, 1, take(0..1, true), START);
-    assert_eq!(locks.awaited(&readers.into()), readers.into());
+    assert_eq!(locks.awaited(&readers.into(), &[writer].into()), readers.into());
+}
+
+#[test]
+fn a_holder_is_awaited_only_for_its_own_askers_and_once_more_after_they_give_up() {
+    let (mut locks, [holder, asker, other]) = (FileLocks::new(false), holders());
+    locks.call(holder, 1, take(0..1, false), START);
+    locks.call(asker, 2, take(0..1, true), START);
+    assert_eq!(locks.awaited(&[holder].into(), &[other].into()), [].into());
+    locks.withdraw(asker, 2);
+    assert_eq!(locks.awaited(&[holder].into(), &[asker].into()), [holder].into());
+    assert_eq!(locks.awaited(&[holder].into(), &[asker].into()), [].into());
 }
