@@ -51,6 +51,29 @@ pub enum LockCall {
 
 impl FileLock {
     pub const WHOLE_FILE: Range<u64> = 0..1 << 63;
+
+    /// For two locks on one node: whether one is a process's own `flock`, and the other the mirror of its range.
+    pub fn passes(&self, other: &Self) -> bool {
+        self.pid != 0 && self.pid == other.pid && self.owner.is_mirror() != other.owner.is_mirror()
+    }
+}
+
+impl LockOwner {
+    /// No true `flock` has this in its id.
+    const MIRROR: u64 = 1 << 63;
+
+    /// The owner of the `flock` that goes with this one's range on a gateway.
+    pub fn mirror(self) -> Option<Self> {
+        (self.family == Family::Fcntl).then_some(Self {
+            family: Family::Flock,
+            id: self.id | Self::MIRROR,
+            ..self
+        })
+    }
+
+    fn is_mirror(self) -> bool {
+        self.family == Family::Flock && self.id & Self::MIRROR != 0
+    }
 }
 
 impl LockCall {

@@ -149,6 +149,12 @@ pub fn waits_as_description(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_fcntl, [_, command, ..])) if command as i32 == libc::F_OFD_SETLKW)
 }
 
+/// Whether it is seen to ask for a process's own lock. Samba and Ganesha use those of open file descriptions.
+pub fn locks_as_process(thread: u32) -> bool {
+    let commands = [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW];
+    matches!(own_call_of(thread), Some((libc::SYS_fcntl, [_, command, ..])) if commands.contains(&(command as i32)))
+}
+
 /// The mode that a call gives for a new file, if it is seen to be one that makes files.
 pub fn mode_to_make(thread: u32) -> Option<u16> {
     match own_call_of(thread)? {

@@ -19,11 +19,11 @@ use std::time::Duration;
 use fuser::{FileHandle, INodeNo, LockType, ReplyLock, RequestId};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Either, Shared, join_all, select};
+use futures::future::{Either, Shared, join_all, pending, select};
 use parking_lot::Mutex;
 use shoal_env::Env;
 use shoal_format::Ino;
-use shoal_node::{Error, Family, FileLock, LockOwner, Node, Result};
+use shoal_node::{Error, Family, FileLock, LockOwner, LockTerms, Node, Result, mirror_of};
 
 use crate::background::Background;
 use crate::entrance::Entrance;
@@ -42,6 +42,7 @@ pub struct Locks {
     env: Env,
     entrance: Arc<Entrance>,
     twins: Arc<Twins>,
+    is_gateway: bool,
     /// The thread that reads requests, once there has been a lock.
     reader: OnceLock<i32>,
     /// For each owner, its last handle, and the kernel's number for it.
@@ -96,7 +97,7 @@ fn is_busy(thread: i32) -> bool {
 }
 
 impl Locks {
-    pub fn attach(node: &Node, entrance: Arc<Entrance>, twins: Arc<Twins>) -> Arc<Self> {
+    pub fn attach(node: &Node, entrance: Arc<Entrance>, twins: Arc<Twins>, is_gateway: bool) -> Arc<Self> {
         let (background, reader, handles, aliases, ending, waits, probing) = Default::default();
         let env = node.env().clone();
         let locks = Arc::new(Self {
@@ -104,6 +105,7 @@ impl Locks {
             env,
             entrance,
             twins,
+            is_gateway,
             reader,
             handles,
             aliases,
@@ -158,9 +160,17 @@ impl Locks {
         self.aliases.lock().get(&named).map_or(named, |&id| LockOwner { id, ..named })
     }
 
-    pub async fn test(&self, node: &Node, lock: FileLock) -> Result<Option<FileLock>> {
+    /// Whether it may stand for the `flock` of an NFS or SMB client.
+    async fn is_mirrored(&self, lock: &FileLock, thread: u32) -> bool {
+        self.is_gateway
+            && mirror_of(lock).is_some()
+            && !self.env.blocking(move || callers::locks_as_process(thread)).await
+    }
+
+    pub async fn test(&self, node: &Node, lock: FileLock, thread: u32) -> Result<Option<FileLock>> {
         self.settle(lock.owner.ino).await;
-        node.test_lock(FileLock { owner: self.owner(lock.owner), ..lock }).await
+        let is_mirrored = self.is_mirrored(&lock, thread).await;
+        node.test_lock(FileLock { owner: self.owner(lock.owner), ..lock }, is_mirrored).await
     }
 
     /// `wait` is the request, if it may wait. The `lock` may take time to work out.
@@ -186,18 +196,23 @@ impl Locks {
         let (waiting, mut interrupted) = oneshot::channel();
         wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));
         let taking = async {
+            let terms = async |lock: &FileLock| LockTerms {
+                user,
+                waits: wait.is_some(),
+                is_mirrored: self.is_mirrored(lock, thread).await,
+            };
             if wait.is_none() {
                 let (number, lock) = settling.await?;
-                let owner = lock.owner;
-                return node.try_lock(lock, user).await.map(|()| (owner, number));
+                let (owner, terms) = (lock.owner, terms(&lock).await);
+                return node.set_lock(lock, terms, pending()).await.map(|()| (owner, number));
             }
             let (number, lock) = match select(settling, &mut interrupted).await {
                 Either::Left((lock, _)) => lock?,
                 Either::Right(_) => return Err(Error::Interrupted),
             };
-            let interrupted = interrupted.map(drop).shared();
+            let (interrupted, terms) = (interrupted.map(drop).shared(), terms(&lock).await);
             loop {
-                match node.lock(lock.clone(), user, interrupted.clone()).await {
+                match node.set_lock(lock.clone(), terms, interrupted.clone()).await {
                     // Any thread that shares a description may free its locks, so Linux lets it wait.
                     Err(Error::Deadlock)
                         if self.env.blocking(move || callers::waits_as_description(thread)).await => {}

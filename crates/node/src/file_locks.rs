@@ -6,7 +6,7 @@
 //! fenced, others may have had its locks, and it ends as if it had lost changes.
 //!
 //! NFS and SMB clients send a `flock` as a range that covers the file. So on a gateway such a range has a
-//! *mirror*: a `flock` lock that is taken first, and is never weaker than the range.
+//! *mirror*: a `flock` lock that is taken first, and is never weaker than the range. It passes its own process's `flock`.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -26,11 +26,30 @@ use crate::{Error, Node, Result};
 /// What a range must cover to have a mirror. Samba leaves out the last byte.
 const MIRRORED: Range<u64> = 0..i64::MAX as u64;
 
+/// How a lock is asked for.
+#[derive(Clone, Copy)]
+pub struct LockTerms {
+    /// The owner's ranges count against the user who locked its first.
+    pub user: u32,
+    pub waits: bool,
+    /// It may be a gateway's client's, so a range that covers the file also counts as a `flock` lock.
+    pub is_mirrored: bool,
+}
+
+/// The mirror of a range that covers its file.
+pub fn mirror_of(lock: &FileLock) -> Option<FileLock> {
+    let is_whole = lock.bytes.start == 0 && lock.bytes.end >= MIRRORED.end;
+    lock.owner.mirror().filter(|_| is_whole).map(|owner| FileLock {
+        owner,
+        bytes: FileLock::WHOLE_FILE,
+        ..*lock
+    })
+}
+
 #[derive(Default)]
 pub struct FileLocks {
     held: LockSet,
     budget: Budget,
-    has_mirrors: bool,
     catch_up: Option<Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send>>,
 }
 
@@ -47,22 +66,9 @@ impl FileLocks {
         self.budget.count(call.subject().0, self.held.ranges() as isize - before as isize);
     }
 
-    fn mirror_owner(&self, owner: LockOwner) -> Option<LockOwner> {
-        (self.has_mirrors && owner.family == Family::Fcntl)
-            .then_some(LockOwner { family: Family::Flock, ..owner })
-    }
-
-    /// The lock's mirror, if it needs one, and then the lock.
-    fn with_mirror(&self, lock: FileLock) -> Vec<FileLock> {
-        let is_whole = lock.bytes.start == 0 && lock.bytes.end >= MIRRORED.end;
-        let owner = self.mirror_owner(lock.owner).filter(|_| is_whole);
-        let mirror = owner.map(|owner| FileLock { owner, bytes: FileLock::WHOLE_FILE, ..lock });
-        mirror.into_iter().chain([lock]).collect()
-    }
-
     /// The call that lowers an owner's mirror to what the owner still holds, if it is stronger.
     fn lowering_of_mirror(&self, owner: LockOwner) -> Option<LockCall> {
-        let mirror = self.held.of(self.mirror_owner(owner)?, FileLock::WHOLE_FILE).next()?;
+        let mirror = self.held.of(owner.mirror()?, FileLock::WHOLE_FILE).next()?;
         let ranges = || self.held.of(owner, MIRRORED);
         let is_whole =
             ranges().map(|it| it.bytes.end.min(MIRRORED.end) - it.bytes.start).sum::<u64>() == MIRRORED.end;
@@ -158,24 +164,6 @@ impl Core {
         self.wait(|state| state.has_lease(self.env.now()).then_some(in_the_way.clone())).await
     }
 
-    async fn take_lock(
-        &self,
-        lock: FileLock,
-        user: u32,
-        wait: bool,
-        interrupt: impl Future<Output = ()>,
-    ) -> Result<()> {
-        let (owner, interrupt) = (lock.owner, interrupt.shared());
-        for lock in self.with(|state| state.file_locks.with_mirror(lock)) {
-            let _mirrors_room =
-                (lock.owner != owner).then(|| self.make_room(lock.owner, Some(user))).transpose()?;
-            if self.lock_call(LockCall::Take { lock, wait }, interrupt.clone()).await?.is_some() {
-                return Err(Error::Locked);
-            }
-        }
-        Ok(())
-    }
-
     async fn lower_mirror(&self, owner: LockOwner) -> Result<()> {
         let Some(call) = self.with(|state| state.file_locks.lowering_of_mirror(owner)) else { return Ok(()) };
         self.lock_call(call, pending()).await.map(drop)
@@ -183,31 +171,26 @@ impl Core {
 }
 
 impl Node {
-    /// For a gateway: from now on, an `fcntl` lock on a whole file also counts as a `flock` lock.
-    pub fn mirror_locks_as_flock(&self) {
-        self.core.with(|state| state.file_locks.has_mirrors = true);
-    }
-
     /// Takes a lock, in place of what its owner held of those bytes, or fails with [`Error::Locked`].
     /// If the holder's node is silent, this waits until it is heard again or is fenced.
-    /// The owner's ranges count against the `user` who locked its first.
     pub async fn try_lock(&self, lock: FileLock, user: u32) -> Result<()> {
-        self.set_lock(lock, user, false, pending()).await
+        self.set_lock(lock, LockTerms { user, waits: false, is_mirrored: false }, pending()).await
     }
 
     /// The same, waiting for as long as it takes, or until `interrupt`. Dropping the future instead
     /// leaves it open whether the lock is taken.
     pub async fn lock(&self, lock: FileLock, user: u32, interrupt: impl Future<Output = ()>) -> Result<()> {
-        self.set_lock(lock, user, true, interrupt).await
+        self.set_lock(lock, LockTerms { user, waits: true, is_mirrored: false }, interrupt).await
     }
 
-    async fn set_lock(
+    /// Either of those.
+    pub async fn set_lock(
         &self,
         lock: FileLock,
-        user: u32,
-        wait: bool,
+        terms: LockTerms,
         interrupt: impl Future<Output = ()>,
     ) -> Result<()> {
+        let LockTerms { user, waits: wait, is_mirrored } = terms;
         let FileLock { owner, bytes, exclusive, .. } = lock.clone();
         let holds = |exclusive| {
             self.core.with(|state| {
@@ -219,7 +202,18 @@ impl Node {
         if owner.family == Family::Flock && exclusive && holds(false) {
             self.unlock(owner, bytes.clone()).await?;
         }
-        let taken = self.core.take_lock(lock, user, wait, interrupt).await;
+        let taking = async {
+            let interrupt = interrupt.shared();
+            for lock in mirror_of(&lock).filter(|_| is_mirrored).into_iter().chain([lock]) {
+                let _mirrors_room =
+                    (lock.owner != owner).then(|| self.core.make_room(lock.owner, Some(user))).transpose()?;
+                if self.core.lock_call(LockCall::Take { lock, wait }, interrupt.clone()).await?.is_some() {
+                    return Err(Error::Locked);
+                }
+            }
+            Ok(())
+        };
+        let taken = taking.await;
         if taken.is_ok() && !exclusive && holds(true) {
             self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: true }, pending()).await?;
         }
@@ -238,8 +232,9 @@ impl Node {
     }
 
     /// Another owner's lock that would keep `lock` from being taken.
-    pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
-        for lock in self.core.with(|state| state.file_locks.with_mirror(lock)).into_iter().rev() {
+    pub async fn test_lock(&self, lock: FileLock, is_mirrored: bool) -> Result<Option<FileLock>> {
+        let mirror = mirror_of(&lock).filter(|_| is_mirrored);
+        for lock in [lock].into_iter().chain(mirror) {
             if let Some(found) = self.core.lock_call(LockCall::Test(lock), pending()).await? {
                 return Ok(Some(found));
             }

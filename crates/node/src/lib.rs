@@ -57,6 +57,7 @@ use shoal_format::{Ino, Settings};
 pub use crate::cold::{Moved, Pruned};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
+pub use crate::file_locks::{LockTerms, mirror_of};
 pub use crate::fs::{
     Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, NFS_MARKER, New, Owner,
     Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr, SetTime, Tagger, Told, Turn,

@@ -112,13 +112,11 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
-        if terms.options.is_gateway() {
-            node.mirror_locks_as_flock();
-        }
         if terms.options.nfs {
             node.fold_acls_into_modes();
         }
-        let locks = Locks::attach(&node, revoker.entrance.clone(), revoker.twins.clone());
+        let locks =
+            Locks::attach(&node, revoker.entrance.clone(), revoker.twins.clone(), terms.options.is_gateway());
         Self {
             twins: revoker.twins.clone(),
             pins: Pins::new(node.clone(), warden.clone(), Merger(revoker.mounted.clone())),

@@ -303,7 +303,7 @@ impl Filesystem for Requests {
         }
         let lock = locks::lock(locks::fcntl_owner(file, owner), 0, start..=end, kind);
         let thread = request.pid();
-        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock, kind).await?).await,
+        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock, kind).await?, thread).await,
             |found| locks::send_conflict(reply, found, start..=end));
     }
 

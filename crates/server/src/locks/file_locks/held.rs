@@ -46,7 +46,8 @@ impl Held {
             let found = self.by_holder[&holder].of(owner, bytes.start.2..bytes.end.2).next();
             (holder, found.expect("both indexes have it"))
         };
-        found.filter(|(_, owner)| *owner != (holder, lock.owner)).take(most).map(describe).collect()
+        let others = found.filter(|(_, owner)| *owner != (holder, lock.owner)).map(describe);
+        others.filter(|(of, other)| !(*of == holder && lock.passes(other))).take(most).collect()
     }
 
     /// Carries out a call that nothing is in the way of.
