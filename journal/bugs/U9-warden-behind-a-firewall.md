@@ -16,4 +16,5 @@ Trying the port when a node joins would miss a firewall that comes later, and co
 **Still open.** A server that starts after the warden has stopped has no such connection (`warden-behind-a-firewall-and-a-new-server`). Nothing that it sends is answered, and nothing arrives, just as if the machine had lost power.
 To wait would stop the cluster after every such loss of power, until an operator evicted the node.
 
-An independent test found that a deposed leader drops its wardens' connections, so it doesn't wait for them if it leads again (`warden-behind-a-firewall-and-a-former-leader`).
+**A former leader.** An independent test found that a deposed leader dropped its wardens' connections, and so didn't wait for them when it led again.
+A warden's connection now belongs to the server, and is lent to each of its terms in turn (`server/members/warden_lines.rs`). The test is `warden-behind-a-firewall-and-a-former-leader`.

@@ -20,6 +20,7 @@ use tracing::{info, warn};
 use crate::backlog::{Backlog, TIERS};
 use crate::compact::{self, Compactor};
 use crate::damaged_data::DamagedData;
+use crate::duty::Duty;
 use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
@@ -356,6 +357,7 @@ impl Leader {
     pub async fn lead(
         self,
         listener: &mut dyn Listener,
+        leading: &Arc<Duty<Members>>,
         witness: Option<Witness>,
         stepped_aside: Option<Term>,
         stop: impl Future<Output = ()>,
@@ -467,7 +469,9 @@ impl Leader {
         let welcoming = async {
             let upgrading = upgrader.start().await?;
             leases.raise_bound(journal).await?;
-            let sessions = shoal_env::serve(env, listener, |stream| sessions::secure(parts.clone(), stream));
+            let sessions = shoal_env::serve(env, listener, |stream| {
+                sessions::secure(parts.clone(), leading.clone(), stream)
+            });
             let lowering = leases.lower_bound(env, journal);
             futures::try_join!(
                 sessions.map(Ok),

@@ -227,6 +227,7 @@ impl Server {
                     leader
                         .lead(
                             &mut *listener,
+                            &leading,
                             self.witness.clone(),
                             candidate.stepped_aside.map(|(term, _)| term),
                             &mut stop,

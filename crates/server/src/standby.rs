@@ -4,26 +4,20 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, select};
+use futures::future::BoxFuture;
 use shoal_disk::Volume;
-use shoal_env::{Delivery, Env, FrameReader, Lane, Listener, Outbox, Side, Stream};
-use shoal_format::warden::{FromWarden, ToWarden};
+use shoal_env::{Delivery, Env, Lane, Listener, Side, Stream};
 use shoal_format::wire::{Greeting, Hello, Purpose};
-use shoal_format::{Incarnation, Settings, VolumeId};
+use shoal_format::{Settings, VolumeId};
 
 use crate::duty::Duty;
 use crate::locks;
-use crate::members::Members;
+use crate::members::{Members, WardenLine};
 use crate::search::{self, Followed, Searches};
 use crate::spread::{self, LockServer};
-
-/// These keep a firewall from forgetting an idle connection, and end one whose machine has gone.
-const BETWEEN_PROBES: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Duties {
@@ -90,40 +84,10 @@ async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, 
             Ok(async move { duties.locks.during(&server, serving).await }.boxed())
         }
         (Some(Purpose::Warden(who)), _) => {
-            let (parked, Duties { env, leading, .. }) = (Parked { who, reader, outbox, delivery }, duties);
-            // It must outlast our time as a standby.
-            env.clone().detach(locks::LANE, async move {
-                select(pin!(parked.keep(&env, &leading)), pin!(writing)).await;
-            });
+            let line = WardenLine { who, reader, outbox, delivery };
+            line.keep(&duties.env, duties.leading, None::<(_, ())>, writing);
             Ok(async {}.boxed())
         }
         _ => Err(io::Error::other("we don't lead")),
-    }
-}
-
-/// A warden's connection, from its hello until we lead or the warden leaves.
-struct Parked {
-    who: Incarnation,
-    reader: FrameReader,
-    outbox: Outbox,
-    delivery: Delivery,
-}
-
-impl Parked {
-    async fn keep(self, env: &Env, leading: &Duty<Members>) -> io::Result<()> {
-        let Self { who, mut reader, outbox, delivery } = self;
-        let _listens: FromWarden = env.timeout(BETWEEN_PROBES, reader.read()).await??;
-        let members = loop {
-            tokio::select! {
-                biased;
-                members = leading.begun(|_| true) => break members,
-                () = reader.stirs() => return Ok(()),
-                () = env.sleep(BETWEEN_PROBES) => outbox.send(&ToWarden::Probe),
-            }
-        };
-        if !members.hears_warden_of(who) {
-            leading.during(&members, members.hear_warden(who, reader, outbox, delivery, true)).await;
-        }
-        Ok(())
     }
 }

@@ -23,6 +23,7 @@ mod outages;
 mod owed;
 mod retelling;
 mod roster;
+mod warden_lines;
 mod wardens;
 
 use std::collections::BTreeSet;
@@ -52,6 +53,7 @@ use self::outages::Outages;
 use self::retelling::Retelling;
 pub use self::roster::Roster;
 use self::roster::Seat;
+pub use self::warden_lines::WardenLine;
 use self::wardens::Wardens;
 pub use self::wardens::find_wardens;
 use crate::events::{Accused, Events};

@@ -13,7 +13,7 @@
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
 //! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
 //! so we don't dial a warden that has taken its leave. A firewall may keep us from that port, so each warden also dials the standbys
-//! in advance, and the one that takes over has its connection already (`crate::standby`).
+//! in advance, and the one that takes over has its connection already (`warden_lines`).
 //!
 //! One that is killed has dropped nothing. Its port stays open while its node lives, and then until the sentinel has done the work (`fuse/port.rs`).
 //! In case a firewall keeps us from there, such a node also lingers while its own connection is acknowledged, and for half a lease more.
@@ -29,14 +29,14 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Signal, Stream};
+use shoal_env::{Delivery, Instant, Lane, Outbox, Side, Signal, Stream};
 use shoal_format::record::Record;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Purpose};
 use shoal_format::{Incarnation, Ino};
 use tracing::warn;
 
-use super::{LONGEST_DEAFNESS, Members, Roster, Seat, with_slack};
+use super::{LONGEST_DEAFNESS, Members, Roster, Seat, WardenLine, with_slack};
 use crate::locks::{Holder, broken};
 
 #[derive(Default)]
@@ -147,7 +147,7 @@ impl Members {
         self.wardens.standbys_changed.raise();
     }
 
-    pub fn hears_warden_of(&self, who: Incarnation) -> bool {
+    pub(super) fn hears_warden_of(&self, who: Incarnation) -> bool {
         self.wardens.is_connected(who)
     }
 
@@ -171,14 +171,8 @@ impl Members {
     }
 
     /// Returns when the connection breaks or is replaced, or the node is fenced.
-    pub async fn hear_warden(
-        &self,
-        who: Incarnation,
-        mut reader: FrameReader,
-        outbox: Outbox,
-        delivery: Delivery,
-        is_inherited: bool,
-    ) -> io::Result<()> {
+    pub(super) async fn hear_warden(&self, line: &mut WardenLine, is_inherited: bool) -> io::Result<()> {
+        let WardenLine { who, ref mut reader, ref outbox, delivery } = *line;
         self.note_sign_of_life(who);
         let listed = Listed::new(&self.wardens, who, is_inherited);
         let line = &listed.2;
@@ -186,7 +180,7 @@ impl Members {
         let granting = async {
             while is_sweeping.changed().await.is_ok() {
                 let asked = *is_sweeping.borrow_and_update();
-                self.grant_respite(who, asked, &outbox).await;
+                self.grant_respite(who, asked, outbox).await;
             }
         };
         let listening = async {
@@ -215,7 +209,7 @@ impl Members {
         tokio::select! {
             biased;
             broken = listening => broken,
-            () = self.ask_warden(who, line, &outbox, delivery) => Ok(()),
+            () = self.ask_warden(who, line, outbox, delivery) => Ok(()),
             () = granting => Ok(()),
         }
     }
@@ -295,7 +289,7 @@ impl Members {
             if volume != self.volume.id() || !matches!(purpose, Purpose::Warden(of) if of == who) {
                 return Err(broken("another mount's warden has that port now"));
             }
-            self.hear_warden(who, reader, outbox, delivery, false).await
+            self.hear_warden(&mut WardenLine { who, reader, outbox, delivery }, false).await
         };
         futures::try_join!(talking, writing).map(drop)
     }

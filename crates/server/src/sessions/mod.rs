@@ -21,10 +21,11 @@ use tracing::debug;
 use self::greeting::{Peer, greet, read_hello};
 use crate::backlog::Backlog;
 use crate::compact::Compactor;
+use crate::duty::Duty;
 use crate::election::Heartbeat;
 use crate::journal::{Journal, Notes};
 use crate::locks::{Disconnected, Holder, Locks, Request, broken, serve_connection};
-use crate::members::{Members, Posted, Roster};
+use crate::members::{Members, Posted, Roster, WardenLine};
 use crate::merge::Merger;
 use crate::search::{self, Searches};
 use crate::snapshots::Snapshotter;
@@ -66,17 +67,26 @@ pub struct Parts {
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
-pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
+pub async fn secure(
+    parts: Arc<Parts>,
+    leading: Arc<Duty<Members>>,
+    stream: Stream,
+) -> io::Result<impl Future<Output = ()>> {
     let delivery = Delivery::of(&stream);
     let stream = parts.env.secure(stream, Side::Server).await?;
     Ok(async move {
-        if let Err(error) = converse(&parts, stream, delivery).await {
+        if let Err(error) = converse(&parts, leading, stream, delivery).await {
             debug!(%error, "a connection has ended");
         }
     })
 }
 
-async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io::Result<()> {
+async fn converse(
+    parts: &Arc<Parts>,
+    leading: Arc<Duty<Members>>,
+    stream: Stream,
+    delivery: Delivery,
+) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
     let key = shoal_env::peer_key(&stream);
     let (release, (mut reader, outbox, writing)) =
@@ -105,6 +115,11 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
         (Some(Peer::Follower(at)), searches) => {
             return search::feed(searches, at, reader, outbox, writing).await;
         }
+        (Some(Peer::Warden(who)), _) => {
+            let line = WardenLine { who, reader, outbox, delivery };
+            line.keep(env, leading, Some((parts.members.clone(), entry)), writing);
+            return Ok(());
+        }
         (peer, _) => peer,
     };
     let reading = async move {
@@ -115,7 +130,6 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
                     .run(reader)
                     .await
             }
-            Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery, false).await,
             Some(Peer::LockServer(address)) => {
                 parts.spreader.offer(address, reader, outbox);
                 Ok(())
