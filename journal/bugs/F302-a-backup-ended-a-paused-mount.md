@@ -22,6 +22,6 @@ An independent test found that a snapshot still ended a paused node which had ma
 
 The command declares its thread by reading an attribute, which takes no permission. That covers `snapshot`, `backup`, `du`, `quota`, `changes`, `paths` and `status`. A search is a program's own call.
 
-**Tests.** `snapshot-ends-a-paused-writer-of-the-root`, `chores-spare-a-paused-writer`.
+**Tests.** `snapshot-ends-a-paused-writer-of-the-root`, `chores-spare-a-paused-writer`, `unseen-chores-spare-a-paused-writer`.
 
 **The cost.** A few more calls for each name of the path. `shoal status MOUNT` now waits too if a silent node holds that directory, and names the node. `shoal status` with no mount doesn't.

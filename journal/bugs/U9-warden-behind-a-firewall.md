@@ -9,7 +9,9 @@
 **Fix.** The leader names its standbys to each warden, which keeps a connection with each. Those go outwards, as the node's own do. The standby that takes over goes on with that connection.
 Trying the port when a node joins would miss a firewall that comes later, and could only refuse nodes that work well, such as those behind NAT.
 
-**Test.** `warden-behind-a-firewall`.
+At first such a connection took the place of dialling, so one that had died hid a warden whose port was open. The leader now does both.
+
+**Tests.** `warden-behind-a-firewall`, `warden-whose-old-connections-are-dead`.
 
 **Cost.** An idle connection from each mount to each standby. A standby now always accepts connections, and hangs up on a node that comes too early, which dials again.
 
