@@ -27,6 +27,8 @@ use crate::reach::Reach;
 
 /// How often a node that is leaving looks whether it has anything left to save.
 const SAVING: Duration = Duration::from_millis(10);
+/// How often one that is joining looks whether it is still mounted.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Mount {
@@ -152,31 +154,43 @@ impl Mount {
         let point =
             MountPoint::cover(&self.at, restrictions).with_context(|| format!("can't mount on {at}"))?;
         let (env, devices) = config.connect(Threads::NODE)?;
-        block_on(async {
+        let joining = async {
             let join = async || {
                 Ok(state_dir::node::join(&env, &devices, &name, &config, self.state_dir.clone()).await?)
             };
-            let Some((node, noting)) =
-                daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
-            else {
-                point.leave_dead();
-                return Ok(());
-            };
-            let Some(timeline) = daemon.unless_stopped(node.timeline()).await else {
-                point.leave_dead();
-                return Ok(());
-            };
-            let options =
-                timeline.map(|timeline| Options { timeline, ..options }).map_err(std::io::Error::other);
-            let mount = match options
-                .and_then(|options| shoal_fuse::Mount::new(node.clone(), point, options, warden))
-            {
-                Ok(mount) => mount,
-                Err(error) => {
-                    daemon.unless_stopped(node.leave()).await;
-                    bail!("can't mount on {at}: {error}");
+            let (node, noting) = reach_stores(&env, self.wait, join).await?;
+            anyhow::Ok((node.timeline().await, node, noting))
+        };
+        let unless_unmounted = async {
+            let mut joining = pin!(joining);
+            loop {
+                match env.timeout(BETWEEN_LOOKS, &mut joining).await {
+                    Ok(joined) => return Some(joined),
+                    Err(_) if point.is_unmounted() => return None,
+                    Err(_) => {}
                 }
-            };
+            }
+        };
+        let (timeline, node, noting) = match block_on(daemon.unless_stopped(unless_unmounted)) {
+            Some(Some(joined)) => joined?,
+            Some(None) => {
+                tracing::info!("{at} was unmounted before it was ready");
+                return Ok(());
+            }
+            None => {
+                point.keep();
+                return Ok(());
+            }
+        };
+        let options = timeline.map(|timeline| Options { timeline, ..options }).map_err(std::io::Error::other);
+        let mount = match options.and_then(|options| shoal_fuse::Mount::new(node.clone(), point, options, warden)) {
+            Ok(mount) => mount,
+            Err(error) => {
+                block_on(daemon.unless_stopped(node.leave()));
+                bail!("can't mount on {at}: {error}");
+            }
+        };
+        block_on(async {
             let metered = node.clone();
             let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));
             tracing::info!("{name} is mounted at {at}");

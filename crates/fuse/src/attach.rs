@@ -9,10 +9,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
@@ -70,8 +71,17 @@ impl Placed {
 
 /// Makes `at` an ordinary directory again, unless something is mounted there.
 pub fn unseal(at: &Path) -> io::Result<()> {
-    let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
-    if is_bare { seal::unseal(at).and_then(|()| fusermount::unseal(at)) } else { Ok(()) }
+    if is_bare(at) { seal::unseal(at).and_then(|()| fusermount::unseal(at)) } else { Ok(()) }
+}
+
+pub fn is_bare(at: &Path) -> bool {
+    at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok())
+}
+
+/// Whether the connection's mount is gone or aborted.
+pub fn has_ended(connection: &impl AsFd) -> bool {
+    let mut events = [PollFd::new(connection, PollFlags::empty())];
+    poll(&mut events, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 /// `at` without links. Unlike `canonicalize`, this asks nothing of a mount that is there.

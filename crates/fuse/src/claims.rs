@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use nix::fcntl::{FcntlArg, fcntl};
 use parking_lot::Mutex;
@@ -42,16 +43,36 @@ pub fn give_up() {
 
 /// The claim of the `dead` connection doesn't count: its node may be paused, or slow to end.
 pub fn is_claimed(dir: &File, dead: Option<u32>) -> io::Result<bool> {
-    let is_locked = |start, len| -> io::Result<bool> {
-        let mut wanted = lock(libc::F_WRLCK, start, len);
-        fcntl(dir, FcntlArg::F_OFD_GETLK(&mut wanted))?;
-        Ok(i32::from(wanted.l_type) != libc::F_UNLCK)
-    };
     // A length of 0 reaches to the end. No connection has the number 0.
     match dead {
-        Some(dead) => Ok(is_locked(0, dead)? || is_locked(dead + 1, 0)?),
-        None => is_locked(0, 0),
+        Some(dead) => Ok(is_locked(dir, 0, dead)? || is_locked(dir, dead + 1, 0)?),
+        None => is_locked(dir, 0, 0),
     }
+}
+
+/// Keeps other nodes from putting a mount on `at`, until it is dropped. Two at once would each take the other's for the dead one.
+/// Anybody who can read the parent can pose as such a node, so it doesn't wait for ever.
+pub fn take_turn(at: &Path) -> Option<File> {
+    const LONGEST: Duration = Duration::from_secs(10);
+    // Only shared locks can be had on a directory, so each takes one and looks for another's.
+    let byte = crate::gates::hash(at.file_name()?.as_encoded_bytes()) as u32;
+    let began = Instant::now();
+    loop {
+        let above = File::open(at.parent()?).ok()?;
+        fcntl(&above, FcntlArg::F_OFD_SETLK(&lock(libc::F_RDLCK, byte, 1))).ok()?;
+        if !is_locked(&above, byte, 1).ok()? || began.elapsed() > LONGEST {
+            return Some(above);
+        }
+        drop(above);
+        // Uneven, so that two don't keep meeting.
+        std::thread::sleep(Duration::from_micros(u64::from(began.elapsed().subsec_nanos()) % 20_000));
+    }
+}
+
+fn is_locked(dir: &File, start: u32, len: u32) -> io::Result<bool> {
+    let mut wanted = lock(libc::F_WRLCK, start, len);
+    fcntl(dir, FcntlArg::F_OFD_GETLK(&mut wanted))?;
+    Ok(i32::from(wanted.l_type) != libc::F_UNLCK)
 }
 
 fn lock(kind: i32, start: u32, len: u32) -> libc::flock {

@@ -40,7 +40,7 @@ struct Gate {
     until: Instant,
 }
 
-fn hash(name: &[u8]) -> u64 {
+pub fn hash(name: &[u8]) -> u64 {
     std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), name)
 }
 

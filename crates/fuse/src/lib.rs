@@ -152,7 +152,7 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
+    /// Blocks until the mount can be used, so it is no work for an executor. It replaces a dead one. `program` must call [`run_warden`].
     /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
     pub fn new(
         node: Node,
@@ -207,9 +207,9 @@ impl Mount {
             let _ = ending.send(());
         })?;
         if let Ok(Err(error)) = started.recv() {
-            let _ = placed.undo(&at);
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
+        point.keep();
         Ok(Mount { identity, placed, at, warden: ours, ended: ended.shared() })
     }
 

@@ -8,47 +8,74 @@ use std::path::{Path, PathBuf};
 
 use crate::attach::{self, Identity, Placed};
 use crate::options::Restrictions;
-use crate::seal;
+use crate::{claims, mount_table, seal};
 
 /// Dropping it leaves the directory as it was found.
 pub struct MountPoint {
     pub(crate) at: PathBuf,
     restrictions: Restrictions,
-    attached: Option<(OwnedFd, Placed, Identity)>,
+    /// What was there at the start.
+    found: Identity,
+    connection: Option<OwnedFd>,
+    mount: Option<(Placed, Identity)>,
 }
 
 impl MountPoint {
     pub fn cover(at: &Path, restrictions: Restrictions) -> io::Result<Self> {
-        let mut point = Self { at: attach::resolve(at)?, restrictions, attached: None };
+        let at = attach::resolve(at)?;
+        let mut point = Self { found: attach::identify(&at)?, at, restrictions, connection: None, mount: None };
         // Those refuse every write already.
         if !attach::is_dead(&point.at) && !seal::is_sealed(&point.at) {
-            point.attached = Some(point.attach()?);
+            point.connection = Some(point.attach()?.0);
         }
         Ok(point)
     }
 
-    /// For a node that is stopped as it waits. Programs then get errors, and not the bare directory.
-    pub fn leave_dead(mut self) {
-        self.attached = None;
+    /// Leaves the mount in the tree. Unless it is being served, programs then get errors, and not the bare directory.
+    pub fn keep(mut self) {
+        self.mount = None;
+    }
+
+    /// Whether somebody has unmounted it. Root's `umount` then waits for a sync, until this is dropped.
+    pub fn is_unmounted(&self) -> bool {
+        let Some((_, identity)) = self.mount else { return false };
+        let device = format!("{}:{}", identity.device.0, identity.device.1);
+        let is_listed = |table: Vec<mount_table::Entry>| table.iter().any(|it| it.device == device.as_bytes());
+        !self.has(identity)
+            && (self.connection.as_ref().is_some_and(attach::has_ended)
+                || !mount_table::read("self").map_or(true, is_listed))
+    }
+
+    fn has(&self, mount: Identity) -> bool {
+        attach::identify(&self.at).is_ok_and(|found| found == mount)
     }
 
     /// Gives the connection to serve.
     pub(crate) fn attach(&mut self) -> io::Result<(OwnedFd, Placed, Identity)> {
-        if let Some(attached) = self.attached.take() {
-            return Ok(attached);
+        if let Some((connection, (placed, identity))) = self.connection.take().zip(self.mount) {
+            if attach::has_ended(&connection) && self.has(identity) {
+                self.mount = None;
+                return Err(io::Error::other("its connection to the kernel was aborted; mount it again"));
+            }
+            return Ok((connection, placed, identity));
+        }
+        let _turn = claims::take_turn(&self.at);
+        let is_live = || !attach::is_dead(&self.at) && crate::is_outside_shoal(&self.at).is_ok_and(|it| !it);
+        if !self.has(self.found) && !attach::is_bare(&self.at) && is_live() {
+            return Err(io::Error::other("another node has just been mounted there"));
         }
         let (connection, placed) = attach::attach(&self.at, self.restrictions)?;
-        Ok((connection, placed, attach::identify(&self.at)?))
+        let identity = attach::identify(&self.at)?;
+        self.mount = Some((placed, identity));
+        Ok((connection, placed, identity))
     }
 }
 
 impl Drop for MountPoint {
     fn drop(&mut self) {
-        if let Some((connection, placed, identity)) = self.attached.take()
-            && attach::identify(&self.at).is_ok_and(|found| found == identity)
-        {
-            drop(connection);
-            let _ = placed.undo(&self.at);
+        self.connection = None;
+        if let Some((placed, identity)) = self.mount {
+            let _ = if self.has(identity) { placed.undo(&self.at) } else { placed.tidy(&self.at) };
         }
     }
 }

@@ -11,9 +11,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use futures::executor::block_on;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 
+use crate::attach;
 use crate::mounted::Mounted;
 
 pub struct SideDoor {
@@ -55,10 +55,7 @@ impl SideDoor {
 
     /// Whether the mount is gone or aborted.
     pub fn has_ended(&self) -> bool {
-        self.connection.upgrade().is_none_or(|connection| {
-            let mut events = [PollFd::new(&connection, PollFlags::empty())];
-            poll(&mut events, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
-        })
+        self.connection.upgrade().is_none_or(|connection| attach::has_ended(&connection))
     }
 }
 

@@ -84,6 +84,7 @@ fn a_users_dead_mount_is_replaced_safely_or_left_alone() {
         stop KILL $(start own)
         node=$(start own --ro); findmnt -no VFS-OPTIONS own | cut -d, -f1; ls own
         stop TERM $node; chmod u+rwx own 2>&1 | grep -c 'not connected'
+        stop TERM $(start own); fusermount3 -u own; stat -c %a own
         node=$(start own); fusermount3 -u own; stop 0 $node || true
         stat -c %a own; ls -A | grep -c shoal- || true
         for at in closed/own roots; do
@@ -93,9 +94,10 @@ fn a_users_dead_mount_is_replaced_safely_or_left_alone() {
             fusermount3 -uz $at; chmod -f u+rwx $at || true; stop TERM $(start $at)
             ! touch $at/file 2> /dev/null || echo landed
             start $at 2>&1 | grep -c \"can't be replaced safely\"; fusermount3 -uz $at
-        done";
+        done
+        start closed/own 2>&1 | grep -c 'has sealed it'; stat -c %a closed/own";
     let ready = "mkdir -p closed/own; chown 65534 closed/own; mkdir -m 777 roots";
-    assert_eq!(as_user(ready, script), "ro\n1\n750\n0\n1\n1\n1\n1\n1\n1\n");
+    assert_eq!(as_user(ready, script), "ro\n1\n50\n750\n0\n1\n1\n1\n1\n1\n1\n1\n55\n");
 }
 
 #[test]
