@@ -10,15 +10,19 @@ Found by a review of the code.
 
 The first version missed that a caller in a user namespace of its own can bind a snapshot, and drop the masked mount from its table. Such a caller is now refused unless its table has the volume's root.
 
-It also believed the table's paths. A user who kept swapping the directory above a mask with another reached the masked file in 82 tries of 1,442. Reading the table twice wouldn't do, since the kernel moves a name only after we have answered the rename. So while a directory above a mask has a recent `ctime`, any file with the mask's last name is in doubt. Its lookup waits for up to 3 s, and is then refused.
+It also believed the table's paths. A user who kept swapping the directory above a mask with another reached the masked file in 82 tries of 1,442. Reading the table twice wouldn't do, since the kernel moves a name only after we have answered the rename. A first mend doubted the mask's last name while a directory above it had a recent `ctime`.
 
-**What is left,** by reading: a user who keeps its renaming thread off the processor for over 3 s could still win that race. So could any, if the masked directory had another name in the snapshot. Asking the caller's kernel for the mask's parent would close it.
+That missed a directory that had another name in the snapshot, and a renamer that was starved for 3 s. `changes` didn't heed the doubt at all.
 
-**Test.** The trials `snapshot-shows-a-covered-directory`, `masks-hold-in-a-snapshot` and `moving-mask-holds-in-a-snapshot`.
+**The table's paths are now followed through the kernel's own names,** as the mount has them (`fuse/mounted/masks.rs`). A step counts only if it has stood still since before the table was read, and no rename of it is left for the kernel to make.
+Otherwise any file with the mask's last name is in doubt, and any directory that the kernel has or just had under that name. A lookup of one waits for up to 3 s, and is then refused; `changes` fails as a search does.
+We didn't ask the caller's kernel for the mask's parent: a lookup that crosses a rename can unmount the mask.
+
+**Test.** The trials `snapshot-shows-a-covered-directory`, `masks-hold-in-a-snapshot`, `moving-mask-holds-in-a-snapshot`, `moving-mask-of-a-renamed-directory` and `changes-heeds-a-moving-mask`.
 
 **Cost.** A request for each name of each path in a snapshot. An ordinary caller's table is read every 20 ms, and for each name if it has masks. A rootless container that is given only a snapshot's directory can't read it.
 
-**An independent test of the fix** found F420: masks are followed on the live volume, so damage there closed a sound snapshot. Such a mask now goes by its path and name (`live-damage-closes-snapshots-beside-a-mask`). Following them also took locks from a paused node, which lost its work. It is now a chore, so the reader waits for that node, for up to `absence_timeout` (`snapshot-reader-fences-a-paused-node`).
+**An independent test of the fix** found F420: masks are followed on the live volume, so damage there closed a sound snapshot. That is over, since they go by the kernel's names (`live-damage-closes-snapshots-beside-a-mask`). Following them also took locks from a paused node, which lost its work. Now only the end of this node's own rename above a mask is looked up, once (`snapshot-reader-fences-a-paused-node`).
 
 It also found that a caller outside the mount's PID namespace passed all masks. We had taken it for one of the host's, but it can be a sibling container's, and nothing tells the two apart. It is now refused, as its searches always were (`sibling-container-passes-masks-in-a-snapshot`). That costs the host's programs the snapshots of a mount that runs in a container.
 

@@ -183,13 +183,14 @@ impl Mount {
             }
         };
         let options = timeline.map(|timeline| Options { timeline, ..options }).map_err(std::io::Error::other);
-        let mount = match options.and_then(|options| shoal_fuse::Mount::new(node.clone(), point, options, warden)) {
-            Ok(mount) => mount,
-            Err(error) => {
-                block_on(daemon.unless_stopped(node.leave()));
-                bail!("can't mount on {at}: {error}");
-            }
-        };
+        let mount =
+            match options.and_then(|options| shoal_fuse::Mount::new(node.clone(), point, options, warden)) {
+                Ok(mount) => mount,
+                Err(error) => {
+                    block_on(daemon.unless_stopped(node.leave()));
+                    bail!("can't mount on {at}: {error}");
+                }
+            };
         block_on(async {
             let metered = node.clone();
             let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));

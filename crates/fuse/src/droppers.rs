@@ -71,6 +71,14 @@ impl Departures {
         std::mem::take(&mut self.forgotten)
     }
 
+    pub fn of(&self, place: &Place) -> impl Iterator<Item = Ino> {
+        self.from.get(place).into_iter().flatten().map(|it| it.dir)
+    }
+
+    pub fn left_by(&self, dir: Ino) -> impl Iterator<Item = &Place> {
+        self.from.iter().filter(move |(_, all)| all.iter().any(|it| it.dir == dir)).map(|(place, _)| place)
+    }
+
     /// Those that a lookup may have crossed, other than that of the directory which it has `found`.
     pub fn crossed(
         &self,

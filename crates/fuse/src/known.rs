@@ -4,7 +4,7 @@
 //! kernel handles alone. No lock can keep them from being deleted, but nothing is left of one by then
 //! except its attributes, so we keep those. Regular files, of which there are millions, aren't here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,6 +17,10 @@ use crate::droppers::{Departure, Departures};
 /// A directory, and a name in it.
 pub type Place = (Ino, Vec<u8>);
 
+/// Counts the changes to our picture of where directories are.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub struct Moment(u64);
+
 #[derive(Default)]
 pub struct Known(Mutex<Tables>);
 
@@ -26,6 +30,7 @@ struct Tables {
     /// The inverse of the files' places.
     directories: BTreeMap<Place, Ino>,
     departures: Departures,
+    now: Moment,
 }
 
 struct File {
@@ -39,6 +44,8 @@ struct File {
     former_parents: Vec<Ino>,
     /// Our own renames of it since it was last settled. The kernel makes each when it has the answer, and until then finds it at the old name.
     renames: u32,
+    /// When it last got a place, or was seen to have arrived there.
+    placed: Moment,
     /// We have failed to look it up, and nobody has since.
     is_out_of_reach: bool,
     /// Counts the times that it got a dropper whom we can't wait for.
@@ -46,6 +53,15 @@ struct File {
 }
 
 impl File {
+    fn is_on_its_way(&self) -> bool {
+        self.renames > 0 || !self.former_parents.is_empty()
+    }
+
+    /// Whether the kernel may have had it anywhere but at its place.
+    fn is_unsteady(&self, since: Moment) -> bool {
+        self.is_on_its_way() || self.placed > since
+    }
+
     fn is_at(&self, dir: &Whereabouts) -> bool {
         self.place.as_ref().is_some_and(|place| place.0 == dir.parent && place.1 == dir.name)
     }
@@ -66,7 +82,8 @@ impl Tables {
     fn put(&mut self, ino: Ino, place: Place) {
         self.take_from(&place);
         let Some(file) = self.files.get_mut(&ino) else { return };
-        file.parent = Some(place.0);
+        self.now.0 += 1;
+        (file.parent, file.placed) = (Some(place.0), self.now);
         if let Some(earlier) = file.place.replace(place.clone()) {
             self.directories.remove(&earlier);
             self.departures.note(ino, earlier);
@@ -87,6 +104,7 @@ impl Known {
                 parent: None,
                 former_parents: Vec::new(),
                 renames: 0,
+                placed: Moment::default(),
                 is_out_of_reach: false,
                 doubts: 0,
             });
@@ -134,6 +152,33 @@ impl Known {
     /// The inverse of that.
     pub fn directory_at(&self, place: &Place) -> Option<Ino> {
         self.0.lock().directories.get(place).copied()
+    }
+
+    pub fn now(&self) -> Moment {
+        self.0.lock().now
+    }
+
+    /// What the kernel has had at `place` all the time `since`: a directory, or none. If that isn't sure, the error has those
+    /// that may be on their way to it or from it.
+    pub fn steadily_at(&self, place: &Place, since: Moment) -> Result<Option<Ino>, Vec<Ino>> {
+        let tables = self.0.lock();
+        let is_unsteady = |dir: &Ino| tables.files.get(dir).is_some_and(|file| file.is_unsteady(since));
+        let present = tables.directories.get(place).copied();
+        let unsteady: Vec<_> = match present {
+            Some(_) => present.into_iter().filter(is_unsteady).collect(),
+            None => tables.departures.of(place).filter(is_unsteady).collect(),
+        };
+        if unsteady.is_empty() { Ok(present) } else { Err(unsteady) }
+    }
+
+    /// Whether it is a directory that the kernel may have had under one of these names, in any parent.
+    pub fn may_have_been_named(&self, ino: Ino, names: &BTreeSet<Vec<u8>>, since: Moment) -> bool {
+        let tables = self.0.lock();
+        let is_named = |(_, name): &Place| names.contains(name);
+        tables.files.get(&ino).is_some_and(|file| {
+            file.place.as_ref().is_some_and(is_named)
+                || file.is_unsteady(since) && tables.departures.left_by(ino).any(is_named)
+        })
     }
 
     /// The directories whose names a thread may drop, now that it has `found` this at `place` (`droppers`).
@@ -227,12 +272,14 @@ impl Known {
 
     /// A lookup of that name has succeeded, after so many `renames` had ended. False if it found something else, or there were more.
     pub fn settled(&self, dir: &Whereabouts, renames: u32) -> bool {
-        let files = &mut self.0.lock().files;
-        files
-            .get_mut(&dir.ino)
-            .filter(|file| file.is_at(dir) && file.renames == renames)
-            .map(|file| (file.former_parents, file.renames) = Default::default())
-            .is_some()
+        let Tables { files, now, .. } = &mut *self.0.lock();
+        let file = files.get_mut(&dir.ino).filter(|file| file.is_at(dir) && file.renames == renames);
+        let Some(file) = file else { return false };
+        if file.is_on_its_way() {
+            now.0 += 1;
+            (file.former_parents, file.renames, file.placed) = (Vec::new(), 0, *now);
+        }
+        true
     }
 
     /// Whether the kernel has `dir` somewhere beneath `top`.

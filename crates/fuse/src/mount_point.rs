@@ -23,7 +23,8 @@ pub struct MountPoint {
 impl MountPoint {
     pub fn cover(at: &Path, restrictions: Restrictions) -> io::Result<Self> {
         let at = attach::resolve(at)?;
-        let mut point = Self { found: attach::identify(&at)?, at, restrictions, connection: None, mount: None };
+        let mut point =
+            Self { found: attach::identify(&at)?, at, restrictions, connection: None, mount: None };
         // Those refuse every write already.
         if !attach::is_dead(&point.at) && !seal::is_sealed(&point.at) {
             point.connection = Some(point.attach()?.0);
@@ -40,7 +41,8 @@ impl MountPoint {
     pub fn is_unmounted(&self) -> bool {
         let Some((_, identity)) = self.mount else { return false };
         let device = format!("{}:{}", identity.device.0, identity.device.1);
-        let is_listed = |table: Vec<mount_table::Entry>| table.iter().any(|it| it.device == device.as_bytes());
+        let is_listed =
+            |table: Vec<mount_table::Entry>| table.iter().any(|it| it.device == device.as_bytes());
         !self.has(identity)
             && (self.connection.as_ref().is_some_and(attach::has_ended)
                 || !mount_table::read("self").map_or(true, is_listed))

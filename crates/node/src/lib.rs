@@ -74,7 +74,7 @@ pub use crate::search::{
     Search, Witness,
 };
 pub use crate::snapshots::{
-    ChangeKind, ChangeQuery, Changed, Confines, Hidden, Temporary, Until, is_reserved,
+    ChangeKind, ChangeQuery, Changed, Confines, Doubt, Hidden, Mask, Temporary, Until, is_reserved,
 };
 use crate::state::{Core, Ending};
 pub use crate::txn::as_guess;

@@ -4,50 +4,66 @@ use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use futures::TryFutureExt;
 use shoal_format::Ino;
-use shoal_node::{Confines, Error, Hidden, Node, Result};
+use shoal_node::{Error, Hidden, Node, Result};
 
 use super::conversation::Device;
 use crate::credentials::Thread;
 use crate::memo::Memo;
 use crate::mount_table::{self, Entry};
+use crate::mounted::Mounted;
 use crate::owners::Asker;
 
 /// For the paths of one caller's masks.
 const MOST_BYTES: usize = 1 << 20;
 
-/// What the caller's masks hide in this view of a snapshot. Unless that `is_enough`, it waits a while for them to settle.
-pub async fn hidden_in(
-    view: &Node,
-    asker: Asker,
-    device: Device,
-    is_enough: impl Fn(&Hidden) -> bool,
-) -> Result<Hidden> {
-    let until = view.env().now() + Confines::SETTLING;
-    loop {
-        let is_last = view.env().now() > until;
-        let hidden = view.hidden_by(&of_volume(view, asker, device).await?).await?;
-        if is_enough(&hidden) || is_last {
-            return Ok(hidden);
-        }
-        view.env().sleep(Confines::SETTLING / 16).await;
+/// What a table says of one of its mounts.
+#[derive(Clone)]
+pub struct Listed {
+    /// Its root, as a directory and a relative path from that.
+    pub root: (Ino, PathBuf),
+    /// Relative to that root. `None` if there are too many to list.
+    pub masks: Option<Vec<PathBuf>>,
+}
+
+impl Listed {
+    pub fn whole_volume() -> Self {
+        Self { root: (Ino::ROOT, PathBuf::new()), masks: Some(Vec::new()) }
     }
 }
 
+/// What the caller's masks hide in this view of a snapshot. Unless that `is_enough`, it waits a while for them to settle.
+pub async fn hidden_in(
+    mounted: &Mounted,
+    view: &Node,
+    asker: Asker,
+    is_enough: impl Fn(&Hidden) -> bool,
+) -> Result<Hidden> {
+    let is_enough = &is_enough;
+    let read = || of_volume(view, asker, mounted.device()).map_ok(|listed| ((), listed));
+    let judge = |(), confines| async move {
+        let hidden = view.hidden_by(&confines).await?;
+        let is_enough = is_enough(&hidden);
+        Ok((hidden, is_enough))
+    };
+    mounted.confine(read, judge).await
+}
+
 /// The masks on all the caller's mounts of the volume's root, through which it may have come to `.snapshots`.
-async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines> {
+async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Listed> {
     // One that we can't see may be in another container, with any masks.
     if asker.thread == 0 {
         return Err(Error::Denied);
     } else if asker.may_unmount() {
-        return Ok(Confines::whole_volume());
+        return Ok(Listed::whole_volume());
     }
     let reading = node.env().blocking(move || {
         thread_local!(static IS_BARE: Memo<(u32, Device), bool> = const { Memo::new() });
         let read = || read(asker.thread, device);
-        let is_bare = || read().is_ok_and(|confines| !confines.has_masks());
+        let is_bare = || read().is_ok_and(|listed| listed.masks.is_some_and(|masks| masks.is_empty()));
         match IS_BARE.with(|memo| memo.get((asker.thread, device), is_bare)) {
-            true => Ok(Confines::whole_volume()),
+            true => Ok(Listed::whole_volume()),
             false => read(),
         }
     });
@@ -55,12 +71,12 @@ async fn of_volume(node: &Node, asker: Asker, device: Device) -> Result<Confines
 }
 
 /// This blocks.
-fn read(thread: u32, device: Device) -> Result<Confines> {
+fn read(thread: u32, device: Device) -> Result<Listed> {
     let table = match mount_table::read(thread) {
         Ok(table) => table,
         // `/proc` hides other users from a node that isn't root's.
         Err(error) if error.kind() == io::ErrorKind::NotFound && !crate::is_root() => {
-            return Ok(Confines::whole_volume());
+            return Ok(Listed::whole_volume());
         }
         Err(_) => return Err(Error::Denied),
     };
@@ -72,13 +88,13 @@ fn read(thread: u32, device: Device) -> Result<Confines> {
     if whole.is_empty() && !Thread(thread).has_our_users() {
         return Err(Error::Denied);
     }
-    Ok(Confines { masks: masks(&table, whole), ..Confines::whole_volume() })
+    Ok(Listed { masks: masks(&table, whole), ..Listed::whole_volume() })
 }
 
 /// Those of the mount `id`. `root` is its root directory, if that is known.
-pub fn of_mount(table: &[Entry], id: u64, root: Option<Ino>) -> Confines {
+pub fn of_mount(table: &[Entry], id: u64, root: Option<Ino>) -> Listed {
     let path = table.iter().find(|mount| mount.id == id && root.is_none()).map(|mount| relative(&mount.root));
-    Confines {
+    Listed {
         root: (root.unwrap_or(Ino::ROOT), path.map(PathBuf::from).unwrap_or_default()),
         masks: masks(table, [id]),
     }

@@ -14,8 +14,9 @@ use shoal_format::status::Status;
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
-use super::seats::{Seat, Seats};
+use super::seats::Seat;
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, split_protocol, wrap};
+use crate::mounted::Mounted;
 use crate::owners::Asker;
 use crate::snapshots::{Prefix, split_top};
 
@@ -97,12 +98,18 @@ impl super::Search {
     }
 }
 
-async fn caller(node: &Node, asker: Asker, place: (Device, Ino), seat: Arc<Seat>) -> Result<Caller, Error> {
+async fn caller(
+    mounted: &Mounted,
+    node: &Node,
+    asker: Asker,
+    asked: (Ino, bool),
+    seat: Arc<Seat>,
+) -> Result<Caller, Error> {
     let caller = asker.caller()?;
     if asker.may_unmount() {
         return Ok(caller);
     }
-    Ok(Caller { covered: covers::find(node, asker, place, seat).await?, ..caller })
+    Ok(Caller { covered: covers::find(mounted, node, asker, asked, seat).await?, ..caller })
 }
 
 async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<Tagger, Error> {
@@ -148,16 +155,16 @@ impl Conversation {
     pub async fn handle(
         &mut self,
         node: &Node,
-        seats: &Seats,
+        mounted: &Mounted,
         asker: Asker,
         (device, top): (Device, Ino),
         command: u32,
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
         if self.seat.is_none() {
-            self.seat = Some(Arc::new(seats.take(asker)?));
+            self.seat = Some(Arc::new(mounted.seats.take(asker)?));
         }
-        let answer = self.exchange(node, seats, asker, (device, top), command, packet).await;
+        let answer = self.exchange(node, mounted, asker, (device, top), command, packet).await;
         if answer.is_err() || self.asked.is_empty() && self.slow.is_none() && self.unsent.is_empty() {
             *self = Self::default();
         }
@@ -167,7 +174,7 @@ impl Conversation {
     async fn exchange(
         &mut self,
         node: &Node,
-        seats: &Seats,
+        mounted: &Mounted,
         asker: Asker,
         place: (Device, Ino),
         command: u32,
@@ -187,12 +194,12 @@ impl Conversation {
             (self.slow, self.unsent) = Default::default();
             // What is left of an earlier search keeps its seat, or asking again and again would pile those up.
             if self.seat.take_if(|seat| Arc::strong_count(seat) > 1).is_some() {
-                self.seat = Some(Arc::new(seats.take(asker)?));
+                self.seat = Some(Arc::new(mounted.seats.take(asker)?));
             }
             let asked = std::mem::take(&mut self.asked);
             let ask = speaking(self.protocol, move || codec::decode(split_protocol(&asked).1, "request"))
                 .map_err(|_| BAD)?;
-            if let Err(error) = self.begin(node, seats, asker, place, ask).await {
+            if let Err(error) = self.begin(node, mounted, asker, place, ask).await {
                 self.unsent = frame(self.protocol, Err(error)).0;
             }
         }
@@ -209,14 +216,14 @@ impl Conversation {
     async fn begin(
         &mut self,
         node: &Node,
-        seats: &Seats,
+        mounted: &Mounted,
         asker: Asker,
         (device, top): (Device, Ino),
         ask: Ask,
     ) -> Result<(), Error> {
         ask.needs().check(node, asker, device).await?;
         let seat = self.seat.clone().expect("it is taken before any exchange");
-        let caller = caller(node, asker, (device, top), seat);
+        let caller = caller(mounted, node, asker, (top, matches!(ask, Ask::Changes(_))), seat);
         let needs_commits =
             matches!(ask, Ask::Changes(_) | Ask::Du | Ask::Hold | Ask::Quotas | Ask::ChangeQuota(..));
         self.needs_commits_since = needs_commits.then(|| node.env().now());
@@ -251,7 +258,7 @@ impl Conversation {
                 let by = tagger(node, asker, top, device).await?;
                 let work = retag(
                     node.clone(),
-                    seats.take(asker)?,
+                    mounted.seats.take(asker)?,
                     split_top(top)?.1,
                     paths,
                     retags,

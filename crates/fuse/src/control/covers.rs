@@ -5,6 +5,7 @@
 //! descriptor a mount, and the table that mount's children. Where they are is left to a [witness](super::witness).
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -13,13 +14,14 @@ use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxAttributes, StatxFlags};
 use shoal_format::Ino;
-use shoal_node::{Confines, Covered, Error, Node, Result};
+use shoal_node::{Covered, Error, Node, Result};
 
-use super::confines;
+use super::confines::{self, Listed};
 use super::conversation::Device;
 use super::seats::Seat;
 use super::witness::CallersMount;
 use crate::credentials::{self, Thread};
+use crate::mounted::Mounted;
 use crate::owners::Asker;
 use crate::snapshots::is_in_snapshots;
 use crate::{callers, mount_table};
@@ -28,14 +30,15 @@ const UNKNOWN: Error = Error::Invalid("the directory is outside this process's r
 /// For going to all of a caller's masks. It can't be interrupted meanwhile.
 const VISITING: Duration = Duration::from_secs(2);
 
-/// `asker` is waiting in an `ioctl` on `top`.
+/// `asker` is waiting in an `ioctl` on `top`. Its witness knows only the present, so `changes` needs its masks to be sure.
 pub async fn find(
+    mounted: &Mounted,
     node: &Node,
     asker: Asker,
-    (device, top): (Device, Ino),
+    (top, is_for_changes): (Ino, bool),
     seat: Arc<Seat>,
 ) -> Result<Covered> {
-    let thread = asker.thread;
+    let (thread, device) = (asker.thread, mounted.device());
     let look = || {
         let seat = seat.clone();
         node.env().blocking(move || match callers::descriptor(thread) {
@@ -45,20 +48,22 @@ pub async fn find(
             None => check_untraced(asker, device, top).map(|confines| (Covered::new(), confines)),
         })
     };
-    let ((covered, mut confines), mut hidden) = (look().await?, Default::default());
+    let confine =
+        || mounted.confine(look, |covered, confines| ready(Ok(((covered, confines), !is_for_changes))));
+    let ((covered, mut confines), mut hidden) = (confine().await?, Default::default());
     if is_in_snapshots(top) {
-        hidden = confines::hidden_in(node, asker, device, |hidden| !hidden.has_doubts()).await?;
+        hidden = confines::hidden_in(mounted, node, asker, |_| false).await?;
     } else if confines.has_masks() {
         // If this fails, each hit's path is still checked.
         let _ =
             node.env().timeout(VISITING, Box::pin(node.visit_masks(&confines, top, covered.clone()))).await;
-        confines = look().await.map_or(confines, |(_, later)| later);
+        confines = confine().await.map_or(confines, |(_, later)| later);
     }
     Ok(covered.within(confines, hidden))
 }
 
 /// A node that may not trace its callers can't follow their ways, but can still read their tables. This blocks.
-fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<Confines> {
+fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<Listed> {
     let thread = asker.thread;
     let device = numbers.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
     let table = mount_table::read(thread).unwrap_or_default();
@@ -86,7 +91,7 @@ fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<Confines> {
             Ok(None) => Err(UNKNOWN),
             // The node's own user has the keys. Others can call too, if it was given the right to mount.
             Err(_) if !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw() => {
-                Ok(Confines::whole_volume())
+                Ok(Listed::whole_volume())
             }
             Err(_) => Err(Error::Invalid(
                 "this process hides its descriptors, and the mount may not trace it to see what is covered",
@@ -118,7 +123,7 @@ fn covered(
     device: Device,
     top: Ino,
     seat: Arc<Seat>,
-) -> io::Result<(Covered, Confines)> {
+) -> io::Result<(Covered, Listed)> {
     let (dir, status) = open(&format!("/proc/{thread}/fd/{descriptor}"))?;
     let (_, root) = open(&format!("/proc/{thread}/root"))?;
     let (id, table) = (status.stx_mnt_id, mount_table::read(thread)?);

@@ -8,6 +8,7 @@ mod ends;
 mod lending;
 mod lent_names;
 mod lock_ranges;
+mod masks;
 mod modes;
 mod moves;
 mod names;
@@ -80,7 +81,7 @@ pub struct Mounted {
     unstaged: staging::Unstaged,
     offsets: crate::listing::Recent,
     shares: Shares,
-    known: Known,
+    known: Arc<Known>,
     moves: Moves,
     old_names: submounts::OldNames,
     droppers: Droppers,

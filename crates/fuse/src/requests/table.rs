@@ -445,7 +445,7 @@ impl Filesystem for Requests {
         };
         let (asker, packet) = (Asker::of(request), packet.to_vec());
         change!(self, reply,
-            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, (fs.device(), ino(top)), command, &packet).await,
+            |fs| dir.lock().await.conversation.handle(&fs.node, &fs, asker, (fs.device(), ino(top)), command, &packet).await,
             |packet| reply.ioctl(0, &packet));
     }
 

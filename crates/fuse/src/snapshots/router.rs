@@ -54,8 +54,8 @@ impl Router {
             |fs| {
                 let node =
                     if top == DIRECTORY { fs.mounted.node.clone() } else { fs.locate(top).await?.view };
-                let (seats, place) = (&fs.mounted.seats, (fs.mounted.device(), top));
-                dir.lock().await.conversation.handle(&node, seats, asker, place, command, &packet).await
+                let place = (fs.mounted.device(), top);
+                dir.lock().await.conversation.handle(&node, &fs.mounted, asker, place, command, &packet).await
             },
             |packet| reply.ioctl(0, &packet)
         );

@@ -22,7 +22,7 @@ use shoal_format::wire::{Call, Notice, Reply, Ticket};
 use shoal_format::{Ino, SnapshotId};
 
 pub use self::feed::{ChangeKind, ChangeQuery, Changed, Until};
-pub use self::masks::{Confines, Hidden};
+pub use self::masks::{Confines, Doubt, Hidden, Mask};
 pub use self::temporary::Temporary;
 pub use self::view::Image;
 use crate::rings::Shut;

@@ -4,7 +4,7 @@
 //! the leader, it looks up in the snapshot's image.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use shoal_env::Instant;
 use shoal_format::catalog::Catalog;
@@ -23,8 +23,6 @@ use crate::state::{Core, Life};
 pub struct Image {
     catalog: Catalog,
     next_ino: Ino,
-    /// The node that opened it.
-    pub(super) live: Weak<Core>,
 }
 
 impl Core {
@@ -32,8 +30,7 @@ impl Core {
     pub(super) fn view_of(&self, State { catalog, accounts, .. }: State, life: Life) -> Arc<Core> {
         let catalog = catalog.retrying_damage();
         let (main, runs) = (catalog.main.clone(), catalog.runs.clone());
-        let image =
-            Image { catalog, next_ino: accounts.next_ino, live: self.with(|state| state.core.clone()) };
+        let image = Image { catalog, next_ino: accounts.next_ino };
         let (volume, sectors) = (self.volume.clone(), self.sectors.clone());
         let view = Core::assemble(
             &self.env,

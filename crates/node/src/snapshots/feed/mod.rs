@@ -19,7 +19,7 @@ use shoal_format::{Filter, Ino};
 
 use self::round::Round;
 use self::side::Side;
-use super::masks::Masks;
+use super::masks::Confines;
 use crate::{Caller, Error, Node, Result};
 
 const LANE: Lane = Lane::Query { is_long: true };
@@ -81,7 +81,7 @@ struct Viewer {
     query: ChangeQuery,
     top: Ino,
     caller: Caller,
-    masks: Masks,
+    confines: Confines,
 }
 
 struct Feed {
@@ -112,8 +112,8 @@ impl Node {
                 "changes are listed from a live directory, not from one in a snapshot",
             ));
         }
-        let masks = caller.covered.confines().resolve(&self.core).await?;
-        let viewer = Viewer { node: self.clone(), query, top, caller, masks };
+        let confines = caller.covered.confines();
+        let viewer = Viewer { node: self.clone(), query, top, caller, confines };
         let first = Side::named(&viewer, &viewer.query.since).await?;
         let second = match &viewer.query.until {
             Until::Snapshot(name) => Side::named(&viewer, name).await?,
@@ -134,6 +134,8 @@ impl Feed {
     async fn next(&mut self) -> Result<Option<Vec<Changed>>> {
         loop {
             match self.round.step(&self.viewer).await {
+                // To leave out what is in doubt could be a wrong answer.
+                Ok(_) if self.round.sides.iter().any(Side::has_guessed) => return Err(Error::Retry),
                 Ok(Some(none)) if none.is_empty() => shoal_env::yield_now().await,
                 Ok(None) if self.viewer.query.until == Until::Follow => self.next_round().await?,
                 Err(error @ Error::Disk(_)) => {

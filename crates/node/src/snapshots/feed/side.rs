@@ -71,7 +71,7 @@ impl Side {
         Ok(Self { temporary: Some(temporary), ..side })
     }
 
-    async fn read(Viewer { node, masks, .. }: &Viewer, snapshot: &Snapshot) -> Result<Self> {
+    async fn read(Viewer { node, confines, .. }: &Viewer, snapshot: &Snapshot) -> Result<Self> {
         let volume = node.core.volume.clone();
         let (state, _) = Box::pin(read_image(&volume, snapshot)).await?;
         let has_long_items = !state.features.has(SHORT_ITEMS);
@@ -87,7 +87,11 @@ impl Side {
             dir_bytes,
             hidden,
         };
-        Ok(Self { hidden: masks.hidden_in(&side).await?, ..side })
+        Ok(Self { hidden: confines.hidden_in(&side).await?, ..side })
+    }
+
+    pub fn has_guessed(&self) -> bool {
+        self.hidden.has_guessed()
     }
 
     /// It will be read no more.
@@ -106,10 +110,10 @@ impl Side {
 
     /// The caller has the live directory open. That says nothing of whether it could get to where that directory was then,
     /// which may have been closed to it, under a mask, or outside its mount.
-    pub async fn check_way_to_top(&self, Viewer { top, caller, masks, .. }: &Viewer) -> Result<()> {
-        let (mut at, mut is_within) = (*top, false);
+    pub async fn check_way_to_top(&self, Viewer { top, caller, confines, .. }: &Viewer) -> Result<()> {
+        let (mut at, mut is_within, root) = (*top, false, confines.root()?);
         for _ in 0..MAX_SEARCH_DEPTH {
-            is_within |= at == masks.root || masks.root == Ino::ROOT && self.hidden.is_empty();
+            is_within |= at == root || root == Ino::ROOT && self.hidden.is_empty();
             if self.temporary.is_some() || is_within && caller.reads_everything {
                 return Ok(());
             }
