@@ -12,4 +12,4 @@ Nodes take turns at a place, by a lock on a byte of its parent (`fuse/claims.rs`
 
 **Tests.** `unmounting-a-waiting-mount`, `root-unmounts-a-waiting-mount` and `mounts-at-once-over-a-dead-one`.
 
-**Cost.** If a waiting mount is unmounted in its node's namespace, its copies in others die too.
+**Cost.** If a waiting mount is unmounted in its node's namespace, its copies in others die too. A plain `umount` still waits, and can be killed, since it first calls `stat`. With `-c`, as systemd runs it, or with `-l`, it does not.
