@@ -6,5 +6,3 @@ An independent attempt to break those fixes found these. The causes are from rea
 |---|---|---|
 | F805 | `overwriting-on-two-nodes-at-a-quota` | `node/quotas/overwrites.rs` notes the most that was used while another node's file is empty |
 | F825 | `outer-quota-takes-a-file-from-an-inner` | `node/quotas/relabel.rs` waits for fresh news only when it enters inner trees. 0.2.0 has it too |
-| F826 | `import-takes-a-number-for-an-address` | F820's fix judges one cell by itself |
-| U4 | `snapshot-is-left-in-the-former-bucket` | `node/cold/home.rs` looks for released files only in the live tree |

@@ -78,8 +78,8 @@ pub struct Batch {
 
 /// Gives the batches of both passes. The caller applies each in turn, and stops at the first failure.
 pub struct Import<R> {
-    /// `None` once it has been read to its end.
-    manifest: Option<Manifest<R>>,
+    manifest: Manifest<R>,
+    pass: Pass,
     spool: File,
     /// The lengths of the batches in `spool` that are yet to be given again.
     spooled: std::collections::VecDeque<usize>,
@@ -87,14 +87,19 @@ pub struct Import<R> {
 
 impl<R: Read> Import<R> {
     pub fn open(source: R, cells: Cells) -> Result<Self> {
-        let manifest = Some(Manifest::open(source, cells)?);
-        Ok(Self { manifest, spool: tempfile::tempfile().map_err(Error::Spool)?, spooled: [].into() })
+        let manifest = Manifest::open(source, cells)?;
+        Ok(Self {
+            manifest,
+            pass: Pass::Check,
+            spool: tempfile::tempfile().map_err(Error::Spool)?,
+            spooled: [].into(),
+        })
     }
 
     /// A row's path may start with any of `prefixes`, to mean the directory.
     pub fn next_batch(&mut self, prefixes: &[PathBuf]) -> Result<Option<Batch>> {
-        if let Some(manifest) = &mut self.manifest {
-            let mut rows = read_batch(manifest, prefixes)?;
+        if self.pass == Pass::Check {
+            let mut rows = read_batch(&mut self.manifest, prefixes)?;
             if !rows.is_empty() {
                 let encoded = codec::encode(&rows);
                 self.spool.write_all(&encoded).map_err(Error::Spool)?;
@@ -102,7 +107,7 @@ impl<R: Read> Import<R> {
                 rows.iter_mut().for_each(|row| row.retag = Retag::default());
                 return Ok(Some(Batch { pass: Pass::Check, rows }));
             }
-            self.manifest = None;
+            self.pass = Pass::Tag;
             self.spool.rewind().map_err(Error::Spool)?;
         }
         let Some(len) = self.spooled.pop_front() else { return Ok(None) };
@@ -111,6 +116,7 @@ impl<R: Read> Import<R> {
         let mut rows: Vec<Row> =
             codec::decode(&encoded, "rows").map_err(|why| Error::Spool(io::Error::other(why)))?;
         rows.retain(|row| !row.retag.set.is_empty());
+        rows.iter_mut().for_each(|row| self.manifest.settle(row));
         Ok(Some(Batch { pass: Pass::Tag, rows }))
     }
 }

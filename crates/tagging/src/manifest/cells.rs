@@ -64,8 +64,10 @@ pub struct Values {
     with_decimal_point: BTreeSet<usize>,
     /// By column, the first number such as `1,234` whose comma was taken for decimal, with its row.
     with_doubtful_comma: BTreeMap<usize, (String, u64)>,
-    /// Likewise for one such as `192.168.100.200`, which was taken for an address.
-    with_address: BTreeMap<usize, (String, u64)>,
+    /// Likewise for one such as `192.168.100.200`, which is an address or a number.
+    with_doubtful_address: BTreeMap<usize, (String, u64)>,
+    with_address: BTreeSet<usize>,
+    /// Not counting 0 and -1, which may stand for a missing address.
     with_number: BTreeSet<usize>,
 }
 
@@ -114,17 +116,28 @@ impl Values {
         )?;
         refuse(&self.with_doubtful_comma, &has_point, ["the comma in", "a decimal comma or not"])?;
         refuse(
-            &self.with_address,
-            &|it| self.with_number.contains(it),
+            &self.with_doubtful_address,
+            &|it| {
+                self.with_number.contains(it)
+                    && !self.has_only_numbers(*it)
+                    && (self.cells == Cells::DecimalComma || !has_point(it))
+            },
             ["among numbers,", "an address or a number"],
         )
+    }
+
+    /// At the manifest's end, whether the cells of this column that were kept as addresses are numbers after all.
+    pub fn has_only_numbers(&self, column: usize) -> bool {
+        self.cells == Cells::DecimalComma
+            && self.with_number.contains(&column)
+            && !self.with_address.contains(&column)
     }
 
     fn convert(&mut self, text: &str, row: u64, column: usize) -> Result<Option<String>, String> {
         // Most numbers can be read in only one way, and need no pattern.
         if text.parse::<f64>().is_ok() && text.bytes().nth_back(3) != Some(b'.') {
             self.with_decimal_point.extend(text.contains('.').then_some(column));
-            self.with_number.insert(column);
+            self.with_number.extend((!matches!(text, "0" | "-1")).then_some(column));
             return Ok(None);
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
@@ -136,8 +149,12 @@ impl Values {
         let as_comma = WITH_COMMA.is_match(text).then(|| text.replace('.', "").replace(',', "."));
         let as_point = WITH_POINT.is_match(text).then(|| text.replace(',', ""));
         if text.parse::<std::net::Ipv4Addr>().is_ok() {
-            if self.cells == Cells::DecimalComma && as_comma.is_some() {
-                self.with_address.entry(column).or_insert_with(|| (text.into(), row));
+            if as_comma.is_none() {
+                self.with_address.insert(column);
+            } else if self.cells == Cells::DecimalComma
+                || self.cells == Cells::BySeparator && self.has_semicolons
+            {
+                self.with_doubtful_address.entry(column).or_insert_with(|| (text.into(), row));
             }
             return Ok(None);
         }

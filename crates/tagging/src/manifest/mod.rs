@@ -6,6 +6,7 @@ mod records;
 mod tests;
 
 use std::io::{Chain, Cursor, Read};
+use std::net::Ipv4Addr;
 
 use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
@@ -95,6 +96,20 @@ impl<R: Read> Manifest<R> {
             }
         }
         if row.path.is_empty() { Err(bad("it has no path".into())) } else { Ok(Some(row)) }
+    }
+
+    /// Once all rows are read, converts those of a row's cells whose meaning took their whole column to tell.
+    pub fn settle(&self, row: &mut Row) {
+        for tag in &mut row.retag.set {
+            let is_its = |column: &Column| matches!(column, Column::Key(key) if key.as_bytes() == tag.key());
+            let value = tag.value();
+            if let Some(text) = str::from_utf8(&value).ok().filter(|text| text.parse::<Ipv4Addr>().is_ok())
+                && self.columns.iter().position(is_its).is_some_and(|at| self.values.has_only_numbers(at))
+            {
+                let number = text.replace('.', "");
+                *tag = Tag::new(tag.key(), number.as_bytes()).expect("it is shorter than before");
+            }
+        }
     }
 }
 

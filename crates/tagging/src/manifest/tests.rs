@@ -2,7 +2,9 @@ use super::*;
 
 fn read(source: impl Read, cells: Cells) -> Result<String> {
     let (mut manifest, mut all) = (Manifest::open(source, cells)?, Vec::new());
-    while let Some(row) = manifest.next_row()? {
+    let rows = std::iter::from_fn(|| manifest.next_row().transpose()).collect::<Result<Vec<_>>>()?;
+    for mut row in rows {
+        manifest.settle(&mut row);
         all.extend(row.path);
         for tag in row.retag.set {
             all.extend([b" ", tag.key(), b"=", &tag.value()].concat());
@@ -61,6 +63,20 @@ fn a_mistake_or_a_doubt_names_its_row_and_its_cause() {
         let message = read(manifest, Cells::BySeparator).unwrap_err().to_string();
         assert!(message.starts_with(start), "{message}");
     }
+}
+
+#[test]
+fn its_column_tells_an_address_from_a_number() {
+    let beside = |other: &str, cells| read(format!("path;k\na;1.200.100.150\nb;{other}").as_bytes(), cells);
+    assert_eq!(beside("2.500.000.000", Cells::DecimalComma).unwrap(), "a k=1200100150|b k=2500000000|");
+    assert_eq!(beside("300", Cells::DecimalComma).unwrap(), "a k=1200100150|b k=300|");
+    for cells in [Cells::DecimalComma, Cells::BySeparator] {
+        assert_eq!(beside("10.0.0.1", cells).unwrap(), "a k=1.200.100.150|b k=10.0.0.1|");
+        assert_eq!(beside("0", cells).unwrap(), "a k=1.200.100.150|b k=0|");
+        assert!(beside("10.0.0.1\nc;300", cells).is_err());
+    }
+    let doubt = beside("300", Cells::BySeparator).unwrap_err().to_string();
+    assert!(doubt.starts_with("row 2: among numbers, `1.200.100.150`"), "{doubt}");
 }
 
 #[test]
