@@ -40,7 +40,7 @@ pub struct Difference {
     pub values: [Option<Bytes>; 2],
 }
 
-/// In order of key, in batches that may be empty. The caller sees to it that no block of either state is reused meanwhile.
+/// The differences `within` some ranges, which are sorted and apart. In order of key, in batches that may be empty. The caller sees to it that no block of either state is reused meanwhile.
 ///
 /// It reads in tasks on `lane`, which finish whether or not the stream is polled. A read that stood still would hold up
 /// everybody who wants the same page from the cache.
@@ -49,12 +49,17 @@ pub fn diff(
     lane: Lane,
     volume: &Volume,
     states: [Arc<Catalog>; 2],
+    within: impl IntoIterator<Item = KeyRange, IntoIter: Send + 'static>,
 ) -> BoxStream<'static, Result<Vec<Difference>>> {
     let shards = states.iter().flat_map(|state| state.main.shards.iter());
     let starts = BTreeSet::from_iter(shards.map(|shard| shard.keys.start.clone()));
+    let cut = move |keys: KeyRange| {
+        let later = starts.range(keys.start.next()..).take_while(|start| **start < keys.end);
+        Vec::from_iter([&keys.start].into_iter().chain(later).map(|start| start.clone()..keys.end.clone()))
+    };
     let (volume, planner, comparer) = (volume.clone(), env.clone(), env.clone());
-    let begin = move |start: Key| {
-        let (stretch, env) = (Stretch::at(&volume, &states, &start), planner.clone());
+    let begin = move |keys: KeyRange| {
+        let (stretch, env) = (Stretch::at(&volume, &states, &keys), planner.clone());
         planner.start(lane, async move {
             let stretch = Arc::new(stretch?);
             let (first, rest) = stretch.plan(Bounds::of(&stretch.keys)).await?;
@@ -66,7 +71,8 @@ pub fn diff(
             Ok::<_, Error>(stream::iter([Ok(first)]).chain(later).boxed())
         })
     };
-    let plans = stream::iter(starts).map(begin).buffered(STRETCHES_AT_ONCE).try_flatten();
+    let plans =
+        stream::iter(within.into_iter().flat_map(cut)).map(begin).buffered(STRETCHES_AT_ONCE).try_flatten();
     let windows = plans.map_ok(|windows| stream::iter(windows).map(Ok::<Window, Error>)).try_flatten();
     windows.map_ok(move |window| comparer.start(lane, window.compare())).try_buffered(WINDOWS_AT_ONCE).boxed()
 }
@@ -121,9 +127,10 @@ fn damage_within(shard: &Shard, keys: &KeyRange) -> Vec<(Ptr, KeyRange)> {
 }
 
 impl Stretch {
-    fn at(volume: &Volume, states: &[Arc<Catalog>; 2], start: &Key) -> Result<Self> {
-        let shards = states.each_ref().map(|state| state.main.shard_of(start).clone());
-        let keys = range::clip(&shards[0].keys, &shards[1].keys);
+    /// The first of `wanted`.
+    fn at(volume: &Volume, states: &[Arc<Catalog>; 2], wanted: &KeyRange) -> Result<Self> {
+        let shards = states.each_ref().map(|state| state.main.shard_of(&wanted.start).clone());
+        let keys = range::clip(&range::clip(&shards[0].keys, &shards[1].keys), wanted);
         // The changes to keys that are behind are in none of the layers. Nor are those that were given up between the states.
         let is_behind =
             shards.iter().flat_map(|it| &it.behind).any(|(behind, _)| range::overlap(behind, &keys));

@@ -139,14 +139,21 @@ impl Feed {
                 Ok(Some(none)) if none.is_empty() => shoal_env::yield_now().await,
                 Ok(None) if self.viewer.query.until == Until::Follow => self.next_round().await?,
                 Err(error @ Error::Disk(_)) => {
-                    for side in &self.round.sides {
-                        side.check_kept(&self.viewer.node).await?;
+                    self.check_kept().await?;
+                    if self.round.narrow(&self.viewer).await != Ok(true) {
+                        return self.check_kept().await.and(Err(error));
                     }
-                    return Err(error);
                 }
                 outcome => return outcome,
             }
         }
+    }
+
+    async fn check_kept(&mut self) -> Result<()> {
+        for side in &self.round.sides {
+            side.check_kept(&self.viewer.node).await?;
+        }
+        Ok(())
     }
 
     async fn next_round(&mut self) -> Result<()> {

@@ -37,6 +37,8 @@ pub struct Round {
     number: u64,
     pub sides: [Side; 2],
     differences: BoxStream<'static, shoal_disk::Result<Vec<Difference>>>,
+    /// Where the differences begin that have yet to be made into lines. `None` once the round can't be narrowed.
+    unlisted: Option<Ino>,
     /// In order of inode. Only the last may have further differences.
     waiting: VecDeque<Delta>,
     /// Those that have been read, and how many of them are judged together. In deep trees that is fewer.
@@ -78,12 +80,14 @@ struct Line {
 fn differences(
     viewer: &Viewer,
     sides: &[Side; 2],
+    within: Vec<KeyRange>,
 ) -> BoxStream<'static, shoal_disk::Result<Vec<Difference>>> {
     shoal_tree::diff(
         viewer.node.env(),
         LANE,
         &sides[0].volume,
         sides.each_ref().map(|side| side.catalog.clone()),
+        within,
     )
     .fuse()
     .boxed()
@@ -100,7 +104,8 @@ impl Round {
         let (waiting, done, one_sided, unspelled) = Default::default();
         Self {
             number: 0,
-            differences: differences(viewer, &sides),
+            differences: differences(viewer, &sides, vec![range::all()]),
+            unlisted: Some(Ino(0)),
             sides,
             waiting,
             unjudged: VecDeque::new(),
@@ -114,8 +119,30 @@ impl Round {
     /// Once it has ended, begins the next.
     pub fn go_on_to(&mut self, viewer: &Viewer, later: Side) {
         self.sides[0] = std::mem::replace(&mut self.sides[1], later);
-        (self.number, self.differences) = (self.number + 1, differences(viewer, &self.sides));
+        (self.number, self.differences) =
+            (self.number + 1, differences(viewer, &self.sides, vec![range::all()]));
+        self.unlisted = Some(Ino(0));
         self.done.clear();
+    }
+
+    /// For a round that has met damage, which may be anywhere in the volume. It goes on with only the files that are
+    /// beneath the top on either side, and so reads all its directories. False if that can't help.
+    pub async fn narrow(&mut self, viewer: &Viewer) -> Result<bool> {
+        let Some(from) = self.unlisted.take().filter(|_| viewer.top != Ino::ROOT) else { return Ok(false) };
+        let [old, new] = &self.sides;
+        let (old, new) = try_join(old.all_beneath(viewer.top), new.all_beneath(viewer.top)).await?;
+        let mut within = Vec::<KeyRange>::new();
+        for keys in (old | new).into_iter().filter(|ino| *ino >= from.0).map(|ino| range::whole(Ino(ino))) {
+            match within.last_mut() {
+                Some(last) if last.end == keys.start => last.end = keys.end,
+                _ => within.push(keys),
+            }
+        }
+        self.differences = differences(viewer, &self.sides, within);
+        self.waiting.clear();
+        self.unjudged.clear();
+        self.done.remove_range(from.0..);
+        Ok(true)
     }
 
     /// The next changes, which may be none. `None` at the end.
@@ -173,6 +200,7 @@ impl Round {
             shoal_env::yield_now().await;
         }
         if self.waiting.is_empty() {
+            self.unlisted = None;
             let mut dirs = self.one_sided.split_off(self.one_sided.len().saturating_sub(FILES_AT_ONCE));
             let scans =
                 Vec::from_iter(dirs.iter_mut().map(|(side, keys)| self.sides[*side].scan_front(keys)));
@@ -239,6 +267,9 @@ impl Round {
             if viewer.query.filter.is_none() || versions.iter().any(|version| version.matches) {
                 self.add_lines(viewer, delta, versions);
             }
+        }
+        if let Some((unlisted, (last, _))) = self.unlisted.as_mut().zip(files.last()) {
+            *unlisted = last.ino.next();
         }
         Ok(())
     }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roaring::RoaringTreemap;
 use shoal_disk::Volume;
 use shoal_disk::recover::read_image;
 use shoal_format::catalog::Catalog;
 use shoal_format::features::SHORT_ITEMS;
 use shoal_format::filter::Stat;
-use shoal_format::inode::{ACCESS_ACL, Inode};
+use shoal_format::inode::{ACCESS_ACL, FileType, Inode};
 use shoal_format::item::{Entry, Stamp};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_SEARCH_DEPTH;
@@ -155,6 +156,23 @@ impl Side {
             items.extend(Box::pin(self.scan_front(&mut keys)).await?);
         }
         Ok(items)
+    }
+
+    /// `top`, and every file that has a name beneath it.
+    pub async fn all_beneath(&self, top: Ino) -> Result<RoaringTreemap> {
+        let (mut all, mut unread) = (RoaringTreemap::from_iter([top.0]), vec![range::kind(top, Kind::Entry)]);
+        while let Some(mut keys) = unread.pop() {
+            let entries = Box::pin(self.scan_front(&mut keys)).await?;
+            unread.extend((!keys.is_empty()).then_some(keys));
+            for (_, entry) in entries {
+                let Entry { ino, file_type } = Entry::decode(&entry)?;
+                if all.insert(ino.0) && file_type == FileType::Directory {
+                    unread.push(range::kind(ino, Kind::Entry));
+                }
+            }
+            shoal_env::yield_now().await;
+        }
+        Ok(all)
     }
 
     async fn xattr(&self, ino: Ino, inode: &Inode, name: &[u8]) -> Result<Option<Vec<u8>>> {
