@@ -144,17 +144,30 @@ impl Cold {
     }
 }
 
-/// The bucket that has all of a volume's released files, by the checksum of its name.
+/// The bucket that has all of a volume's released files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Home {
-    /// It will be this one, unless a file turns out to have been released to the last.
-    Proposed(u64),
-    Settled(u64),
+pub struct Home {
+    /// The checksum of its name.
+    pub bucket: u64,
+    /// The first that was released under that name, since the last contest.
+    pub witness: Option<Pack>,
+    /// Counts the changes of those two.
+    pub turn: u64,
+    /// Somebody is proving a bucket, and must notice the next release.
+    pub is_contested: bool,
+}
+
+impl Home {
+    /// Of a volume that has released nothing, or only by release 0.2.0.
+    const UNKNOWN: Self = Self { bucket: 0, witness: None, turn: 0, is_contested: true };
 }
 
 impl Inode {
-    pub fn home(&self) -> Option<Home> {
-        codec::decode(self.tail.get(HOME_FIELD)?, "inode").ok()
+    pub fn home(&self) -> Home {
+        self.tail
+            .get(HOME_FIELD)
+            .and_then(|field| codec::decode(field, "inode").ok())
+            .unwrap_or(Home::UNKNOWN)
     }
 
     pub fn set_home(&mut self, home: Home) {

@@ -36,7 +36,6 @@ pub struct Tier {
     /// How many fetches have failed as any other would have.
     pub(super) outages: Arc<AtomicU64>,
     pub(super) arrivals: super::stage::Arrivals,
-    pub(super) proof: super::home::Proof,
     /// For files that are read without being staged. The last to be used is last.
     recent: Mutex<VecDeque<(Chunk, Fetch)>>,
 }
@@ -55,7 +54,6 @@ impl Tier {
             downloads: Semaphore::new(STAGED_CHUNKS_AT_ONCE),
             outages: Arc::default(),
             arrivals: Default::default(),
-            proof: Default::default(),
             recent: Mutex::default(),
         }
     }

@@ -5,6 +5,7 @@
 
 mod fetch;
 mod home;
+mod needed;
 mod prune;
 mod release;
 mod stage;

@@ -24,7 +24,7 @@ use shoal_format::lock::Intent;
 use shoal_format::{Ino, Timestamp, features};
 
 use super::fetch::OBJECTS_AT_ONCE;
-use super::home::home;
+use super::home::Proof;
 use super::{FILES_AT_ONCE, Moved};
 use crate::fs::{File, each_sector};
 use crate::txn::{Effect, Miss, Step, Txn, Urgency};
@@ -112,15 +112,14 @@ fn unstage_chunk(txn: &mut Txn, file: &mut File, volume: VolumeId) -> Step<Contr
 impl Node {
     /// Copies these files' data to the bucket, verifies it, and frees their sectors. That is durable when this returns.
     pub async fn release(&self, inos: &[Ino]) -> Result<Moved> {
-        self.core.tier()?;
+        let proof = Proof::new(self)?;
         if !self.status().await?.features.iter().any(|name| name == features::COLD) {
             return Err(Error::Cold("this volume can't release files before `shoal upgrade`".into()));
         }
-        self.prove_bucket().await?;
         let inos = BTreeSet::from_iter(inos.iter().copied());
         let held_until = self.known_snapshots().await?.last().map(|it| it.created);
         let (is_full, lacks_room_to_add, filled) = Default::default();
-        let release = Release { node: self, is_full, filled, held_until, lacks_room_to_add };
+        let release = Release { node: self, proof, is_full, filled, held_until, lacks_room_to_add };
         self.core.durably(|| release.release_once(inos.clone())).await
     }
 }
@@ -128,6 +127,7 @@ impl Node {
 /// One call of [`Node::release`].
 struct Release<'a> {
     node: &'a Node,
+    proof: Proof<'a>,
     /// A change has waited for room in vain, as each of the rest would.
     is_full: AtomicBool,
     filled: Signal,
@@ -149,6 +149,9 @@ impl Release<'_> {
                 Ok(Need::Staging) => moved.note(ino, Err(changed())),
                 Err(why) => moved.note(ino, Err(why)),
             }
+        }
+        if !sizes.is_empty() {
+            self.proof.renew().await?;
         }
         // Once the bucket has failed no more is begun, but what is under way takes its marks off.
         let failure = &Mutex::new(None);
@@ -244,7 +247,7 @@ impl Release<'_> {
             copied.clone()?;
         }
         // If another bucket has become the home meanwhile, all the rest would be refused too.
-        self.node.prove_bucket().await.map(|_| moved)
+        self.proof.renew().await.map(|_| moved)
     }
 
     /// Like deleting, releasing must work on a full volume.
@@ -338,7 +341,9 @@ impl Release<'_> {
             // Other nodes have written their pages back, to give us the lock.
             let verdict = match proved {
                 _ if txn.state.promises.is_mapped_for_writing(ino) => Err(mapped()),
-                Ok(proved) if home(txn)? != Some(*proved) => return Ok(Err(Error::Retry)),
+                Ok(proved) if !self.proof.settle(txn, *proved, replica.pack)? => {
+                    return Ok(Err(Error::Retry));
+                }
                 _ => proved.clone().map(drop),
             };
             let released = Cold::Released { replica, offline: 0..replica.len, is_untouched: true };
@@ -348,7 +353,7 @@ impl Release<'_> {
         loop {
             let proved = async {
                 copied.clone()?;
-                self.node.prove_bucket().await
+                self.proof.renew().await
             }
             .await;
             match self.tidy_file(ino, |txn, file| release(txn, file, &proved)).await? {

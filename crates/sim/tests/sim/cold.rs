@@ -15,7 +15,7 @@ use super::*;
 struct Bucket {
     cluster: std::sync::Weak<Cluster>,
     name: &'static str,
-    objects: parking_lot::Mutex<BTreeMap<String, bytes::Bytes>>,
+    objects: Arc<parking_lot::Mutex<BTreeMap<String, bytes::Bytes>>>,
     spoils: std::sync::atomic::AtomicBool,
     requests: parking_lot::Mutex<u64>,
 }
@@ -292,6 +292,61 @@ fn of_two_buckets_only_one_has_files_at_any_time() {
         for (place, releases) in [(winner, false), (1 - winner, true), (1 - winner, false)] {
             assert_eq!(shift(&nodes[place], &inos[place], releases).await.unwrap().unwrap().files, 1);
         }
+    });
+}
+
+#[test]
+fn two_names_for_one_bucket_release_side_by_side() {
+    play(0..12, small(), async |cluster, nodes: [Client; 2]| {
+        let [first, second] = &nodes;
+        let one = Bucket::named("one", cluster, &[first]);
+        let (objects, (spoils, requests)) = (one.objects.clone(), Default::default());
+        let other = Bucket { cluster: Arc::downgrade(cluster), name: "two", objects, spoils, requests };
+        second.node.attach_bucket(Arc::new(other), b"");
+        let release = async |node: &Client, name: &str| {
+            let mut inos = Vec::new();
+            for round in 0..4 {
+                for nth in 0..3 {
+                    inos.push(file_of(node, &format!("{name}{round}{nth}"), 9000).await);
+                }
+                assert_eq!(shift(node, &inos, true).await.unwrap().unwrap().files, 3);
+            }
+            assert_eq!(shift(node, &inos, false).await.unwrap().unwrap().files, 12);
+        };
+        futures::join!(release(first, "f"), release(second, "g"));
+    });
+}
+
+#[test]
+fn a_copy_of_the_bucket_is_refused_while_it_lacks_any_object() {
+    play(0..4, small(), async |cluster, [first, second]| {
+        let (old, new) =
+            (Bucket::named("old", cluster, &[&first]), Bucket::named("new", cluster, &[&second]));
+        let mut released = Vec::new();
+        for (name, len) in [("small", 9000), ("large", 9 * MIB), ("kept", 9000), ("kept too", 9000)] {
+            let ino = file_of(&first, name, len).await;
+            assert_eq!(shift(&first, &[ino], true).await.unwrap().unwrap().files, 1);
+            released.push(ino);
+            if name.starts_with("kept") {
+                let own = first.node.clone();
+                first.process.run(async move { own.create_snapshot(name).await }).await.unwrap().unwrap();
+                assert_eq!(shift(&first, &[ino], false).await.unwrap().unwrap().files, 1);
+            }
+        }
+        let inos = [file_of(&second, "next", 9000).await];
+        let all = old.objects.lock().clone();
+        assert_eq!(all.len(), 5);
+        for lacking in all.keys() {
+            new.objects.lock().clone_from(&all);
+            new.objects.lock().remove(lacking);
+            let refusal = shift(&second, &inos, true).await.unwrap().unwrap_err().to_string();
+            assert!(refusal.contains(lacking), "{refusal}");
+        }
+        new.objects.lock().clone_from(&all);
+        assert_eq!(shift(&second, &inos, true).await.unwrap().unwrap().files, 1);
+        shift(&first, &[file_of(&first, "late", 9000).await], true).await.unwrap().unwrap_err();
+        released.extend(inos);
+        assert_eq!(shift(&second, &released, false).await.unwrap().unwrap().files, 3);
     });
 }
 
