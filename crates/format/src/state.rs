@@ -150,7 +150,7 @@ impl State {
         let mut snapshots = None;
         if let Record::Snapshots(step) = record {
             require!(self.features.has(features::SNAPSHOTS), "the volume lacks the feature for snapshots");
-            snapshots = Some(self.snapshots().after(step)?);
+            snapshots = Some(self.snapshots().after(step, &self.features)?);
         }
         let forfeiting = self.forfeiting_after(record)?;
         let mut effect = self.catalog.judge(record)?;

@@ -19,6 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::schedule::{Schedule, Series};
+use crate::features::Features;
 use crate::limits::MAX_NAME;
 use crate::record::{Refusal, Turnover, require};
 use crate::release::Since;
@@ -26,7 +27,7 @@ use crate::{CommitNo, ExtentSet, Ptr, SnapshotId, Timestamp};
 
 /// The name in the root directory under which a mount shows them.
 pub const DIRECTORY: &str = ".snapshots";
-/// The list is in each checkpoint, and in each image.
+/// Not counting temporary ones. The list is in each checkpoint, and in each image.
 pub const MAX_SNAPSHOTS: usize = 1024;
 /// A temporary snapshot is kept for so long after its reader was last heard of.
 pub const HOLD_TIME: Duration = Duration::from_secs(60);
@@ -175,7 +176,7 @@ pub enum Problem {
     #[error("there is no snapshot named {0:?}")]
     Missing(String),
     #[error(
-        "the volume has {MAX_SNAPSHOTS} snapshots, which is the most; delete one (temporary ones count too)"
+        "the volume has {MAX_SNAPSHOTS} snapshots, which is the most; delete one (before `shoal upgrade`, temporary ones count too)"
     )]
     TooMany,
     #[error("the volume is too full for another snapshot; delete one, or some files")]
@@ -232,21 +233,27 @@ impl Snapshots {
     }
 
     /// The id for one more, if it may have this name.
-    pub fn admit(&self, name: &str) -> Result<SnapshotId, Problem> {
+    pub fn admit(&self, name: &str, maker: &Maker, features: &Features) -> Result<SnapshotId, Problem> {
         check_name(name)?;
         if self.named(name).is_some() {
             return Err(Problem::Exists(name.into()));
         }
         let mut ids = (self.last_id.next().0..u64::MAX).take(u16::MAX.into()).map(SnapshotId);
         let unused = ids.find(|id| self.all.iter().all(|other| other.id.short() != id.short()));
-        unused.filter(|_| self.live().count() < MAX_SNAPSHOTS).ok_or(Problem::TooMany)
+        // Release 0.2.0 would refuse a journal with more than the most in all, so this waits for `shoal upgrade`.
+        let are_counted_apart = features.release().protocol >= 17;
+        let is_alike =
+            |it: &&Snapshot| !are_counted_apart || it.is_temporary() == (*maker == Maker::TEMPORARY);
+        unused.filter(|_| self.live().filter(is_alike).count() < MAX_SNAPSHOTS).ok_or(Problem::TooMany)
     }
 
     /// The list after `step`, unless that doesn't fit it.
-    pub(crate) fn after(mut self, step: &Step) -> Result<Self, Refusal> {
+    pub(crate) fn after(mut self, step: &Step, features: &Features) -> Result<Self, Refusal> {
         match step {
             Step::Made(new) => {
-                let id = self.admit(&new.name).map_err(|problem| Refusal(problem.to_string()))?;
+                let id = self
+                    .admit(&new.name, &new.maker, features)
+                    .map_err(|problem| Refusal(problem.to_string()))?;
                 require!(new.id == id && new.held == HeldTree::default(), "snapshot {} isn't new", new.id);
                 self.last_id = id;
                 self.all.push(new.clone());

@@ -42,6 +42,12 @@ impl Series {
         }
     }
 
+    /// How long a new leader waits before it asks for that. Names have whole seconds, and the lost one may have this one.
+    pub fn first_delay(&self, now: Timestamp, list: &Snapshots) -> Duration {
+        let rest = Duration::from_secs(1) - Duration::from_nanos(now.0.rem_euclid(1_000_000_000) as u64);
+        if list.may_have_lost_one_made_since(self.start_at(now)) { rest } else { Duration::ZERO }
+    }
+
     fn start_at(&self, now: Timestamp) -> Timestamp {
         Timestamp(now.0 - now.0.rem_euclid(self.period.as_nanos() as i128))
     }

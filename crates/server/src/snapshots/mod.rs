@@ -15,7 +15,7 @@ use shoal_env::{Env, Instant};
 use shoal_format::record::Record;
 use shoal_format::snapshot::{Maker, Problem, Request, Series, Snapshots, Step};
 use shoal_format::wire::{Notice, Reply};
-use shoal_format::{Settings, SnapshotId};
+use shoal_format::{Settings, SnapshotId, Timestamp};
 use tracing::{info, warn};
 
 use crate::election::Heartbeat;
@@ -87,7 +87,8 @@ impl Snapshotter {
     async fn create(&self, name: String, maker: Maker) -> Result<Result<(), Problem>, Late> {
         let mut pause = self.settings.heartbeat;
         while self.list().named(&name).is_none_or(|made| made.maker != maker) {
-            if let Err(problem) = self.list().admit(&name) {
+            let state = self.published.read().state.clone();
+            if let Err(problem) = state.snapshots().admit(&name, &maker, &state.features) {
                 return Ok(Err(problem));
             }
             let made = match self.have_all_commit().await {
@@ -153,7 +154,10 @@ impl Snapshotter {
             self.env.sleep(self.settings.heartbeat).await;
         }
         // Each period is tried once, so that one which an operator deletes doesn't come back.
-        let (now, list) = (self.env.wall_time(), self.list());
+        let (began, list) = (self.env.wall_time(), self.list());
+        let delay = schedule.iter().map(|series| series.first_delay(began, &list)).max().unwrap_or_default();
+        self.env.sleep(delay).await;
+        let now = self.env.wall_time().max(Timestamp(began.0 + delay.as_nanos() as i128));
         let mut tried =
             BTreeMap::from_iter(schedule.iter().map(|series| (&series.label, series.name_at(now))));
         for series in schedule {

@@ -45,8 +45,9 @@ impl Allocator {
 impl Keeper {
     pub(super) async fn obey(&mut self, Order { name, maker, until, outcome }: Order) -> Result<()> {
         while !outcome.is_closed() {
-            let snapshots = self.tools.snapshots();
-            let answer = match snapshots.admit(&name) {
+            let state = self.tools.published.read().state.clone();
+            let snapshots = state.snapshots();
+            let answer = match snapshots.admit(&name, &maker, &state.features) {
                 Err(_) if snapshots.named(&name).is_some_and(|made| made.maker == maker) => Ok(()),
                 Err(problem) => Err(problem),
                 Ok(_) if until.is_some_and(|until| self.tools.env.now() > until) => Err(Problem::NodeIsLate),
