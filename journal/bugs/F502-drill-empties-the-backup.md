@@ -8,4 +8,4 @@
 
 **Tests.** `drill-empties-the-true-backup`.
 
-**Cost.** A new field in the status. A backup that 0.2.0 made of a claimed copy is refused, since it can't be told from the original's.
+**Cost.** A new field in the status. For a backup that 0.2.0 made of a claimed copy, see [F515](F514-holes-in-the-new-backup.md).

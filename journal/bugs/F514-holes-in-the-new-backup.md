@@ -19,7 +19,8 @@ An independent attempt to break [the backup with exceptions](../decisions/backup
 
 **Wrong guess.** `backup-removes-what-a-restore-took` restarts the volume to make it look further on than before. That raised the term, and so hid the first of these.
 
-## F515, which is open
+## F515: a backup that 0.2.0 made of a claimed copy was refused
 
-`last-releases-backup-of-a-copy-is-refused`: a marker of 0.2.0 doesn't say whether it is of the volume or of a claimed copy, and is taken for the volume's. Accepting it for a copy would bring [F502](F502-drill-empties-the-backup.md) back.
-Whether the marker's snapshot was made after the claim would tell them apart, but a copy doesn't record when it was claimed.
+A marker of 0.2.0 doesn't say whether it is of the volume or of a claimed copy, and was taken for the volume's. Accepting it for any copy would bring [F502](F502-drill-empties-the-backup.md) back.
+We thought that a copy doesn't record when it was claimed. But it has the number of its original's last node, and a snapshot's image lists the members. So the marker is the copy's if its snapshot was made among the copy's own nodes. If that snapshot has been deleted, it is still refused.
+The tests are `last-releases-backup-of-a-copy-is-refused` and `drill-empties-the-last-releases-backup`.

@@ -16,6 +16,8 @@ An independent attempt to break them found these. Those with a star were caused 
 
 **Wrong guess.** We took "a new `ctime`" for "written", for the second time: see F514.
 
-## F518, which is open
+## F518: the marker outgrew its attribute
 
-After many quick or interrupted runs the marker passes 1 KiB, which is all that a small ext4 has for one file's attributes. Every run then fails, with `--repair` too. The marker's intervals could go into a file.
+After many quick and interrupted runs the marker passed 1 KiB, which is all that a small ext4 has for one file's attributes. Every run then failed, with `--repair` too.
+A marker that doesn't fit as JSON is now stored in binary, with only its last four attempts. A file for the intervals would be one too many in a copy that is called equal, and to merge them would hide a stranger's change.
+The test is `backups-outgrow-a-small-attribute`. The cost: 0.2.0 refuses such a destination until a run without `--quick` has made the marker short again.

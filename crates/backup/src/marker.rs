@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use shoal_format::codec;
 
 use crate::history::History;
 use crate::source::{Identity, Source, is_home};
@@ -22,6 +23,9 @@ pub const XATTR: &str = "trusted.shoal.backup";
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// An attribute has little room.
 const MAX_ATTEMPTS: usize = 16;
+const COMPACT_ATTEMPTS: usize = 4;
+/// Begins a value that isn't JSON. Its fields have no names, so a change to them takes another such word.
+const COMPACT: &[u8] = b"v1:";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Marker {
@@ -77,7 +81,10 @@ impl Marker {
     /// Refuses a destination that is neither empty nor a backup of `source`. An empty one is marked.
     pub fn open(copy: &Tree, source: &Source) -> io::Result<Self> {
         let top = copy.top()?;
-        let earlier = match top.xattr(XATTR.as_bytes()) {
+        let mut earlier = match top.xattr(XATTR.as_bytes()) {
+            Ok(text) if text.starts_with(COMPACT) => {
+                Some(codec::decode(&text[COMPACT.len()..], "backup's marker").map_err(io::Error::other)?)
+            }
             Ok(text) => match serde_json::from_slice(&text)? {
                 Stored::Plain(marker) | Stored::WithExceptions { marker, .. } => Some(marker),
             },
@@ -90,6 +97,12 @@ impl Marker {
             }
             Err(error) => return Err(error.into()),
         };
+        if let Some(marker) = &mut earlier
+            && let Some(snapshot) = marker.equals.as_ref().or(marker.run.as_ref().map(|run| &run.snapshot))
+            && source.was_known_as(&marker.source, snapshot)?
+        {
+            marker.source = source.identity.clone();
+        }
         let refusal = |why| Err(io::Error::new(ErrorKind::AlreadyExists, why));
         let new = |id| {
             let new = Self { id, source: source.identity.clone(), ..Self::default() };
@@ -126,17 +139,28 @@ impl Marker {
         } else {
             Stored::Plain(marker)
         };
-        let text = serde_json::to_vec(&stored)?;
-        let set = || rustix::fs::fsetxattr(&top, XATTR, &text, XattrFlags::empty());
-        match set() {
+        let set = |value: &[u8]| rustix::fs::fsetxattr(&top, XATTR, value, XattrFlags::empty());
+        let is_too_long = |outcome: &_| matches!(outcome, Err(Errno::NOSPC | Errno::TOOBIG | Errno::RANGE));
+        let mut outcome = set(&serde_json::to_vec(&stored)?);
+        if is_too_long(&outcome) {
+            outcome = set(&self.compact());
+        }
+        match outcome {
             // The top's own tags share its room. They are set again as the run ends.
-            Err(Errno::NOSPC) => copy.top()?.remove_user_xattrs().and_then(|()| Ok(set()?))?,
+            Err(Errno::NOSPC) => copy.top()?.remove_user_xattrs().and_then(|()| Ok(set(&self.compact())?))?,
             outcome => outcome?,
         }
         // Setting the value that an attribute has needn't count as a change.
         top.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
         top.sync_all()?;
         Ok(copy.top()?.ctime())
+    }
+
+    /// For a file system with 1 KiB for all of a file's attributes. Release 0.2.0 refuses it.
+    fn compact(&self) -> Vec<u8> {
+        // Once a run has been interrupted, `unverified` covers all its attempts. These only save comparing again.
+        let synced = self.synced.iter().copied().take(COMPACT_ATTEMPTS).collect();
+        [COMPACT, &codec::encode(&Self { synced, ..self.clone() })].concat()
     }
 
     /// A time after that of all changes so far, and not after that of any later one.

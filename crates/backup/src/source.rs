@@ -107,6 +107,13 @@ impl Source {
         Ok(shoal_fuse::snapshots(&self.top.path())?.into_iter().map(|it| it.name).collect())
     }
 
+    /// Whether `earlier` is our identity as release 0.2.0 wrote it, with no word of a copy, after making this snapshot.
+    pub fn was_known_as(&self, earlier: &Identity, snapshot: &str) -> io::Result<bool> {
+        Ok(self.identity.copy.is_some()
+            && *earlier == Identity { copy: None, ..self.identity.clone() }
+            && shoal_fuse::is_snapshot_of_copy(&self.top.path(), snapshot)?)
+    }
+
     pub fn create_snapshot(&self, marker: &Marker) -> io::Result<String> {
         let name = format!("{}{}", prefix(marker), humantime::format_rfc3339_millis(SystemTime::now()))
             .replace(':', "");

@@ -116,7 +116,9 @@ use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
 use crate::rings::Rings;
 pub use crate::sentinel::abort_if_abandoned;
-pub use crate::snapshots::{create_snapshot, delete_snapshot, is_in_snapshots, snapshots};
+pub use crate::snapshots::{
+    create_snapshot, delete_snapshot, is_in_snapshots, is_snapshot_of_copy, snapshots,
+};
 use crate::warden::Warden;
 pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 

@@ -22,13 +22,17 @@ const LISTED_AT_ONCE: usize = 48;
 enum Ask {
     Create(String),
     Delete(String),
-    List { after: SnapshotId },
+    List {
+        after: SnapshotId,
+    },
+    /// Gives this one, if it was made since the volume was claimed as a copy. Since protocol 17.
+    OfCopy(String),
 }
 
 impl Ask {
     fn needs(&self) -> Needs {
         match self {
-            Self::List { .. } => Needs { root: None, writable_mount: false },
+            Self::List { .. } | Self::OfCopy(_) => Needs { root: None, writable_mount: false },
             Self::Create(_) | Self::Delete(_) => {
                 Needs { root: Some(Problem::NotRoot.into()), writable_mount: true }
             }
@@ -50,6 +54,7 @@ pub async fn answer(node: &Node, asker: Asker, device: Option<(u32, u32)>, packe
             .snapshots()
             .await
             .map(|all| all.into_iter().filter(|snapshot| snapshot.id > after).take(LISTED_AT_ONCE).collect()),
+        Ask::OfCopy(name) => node.snapshot_of_copy(&name).await.map(Vec::from_iter),
         Ask::Create(name) => node.try_create_snapshot(&name).await.map(|()| Vec::new()),
         Ask::Delete(name) => node.delete_snapshot(&name).await.map(|()| Vec::new()),
     };
@@ -65,7 +70,7 @@ fn io_error((errno, message): (i32, String)) -> io::Error {
 }
 
 fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
-    if let Ask::Create(name) | Ask::Delete(name) = ask {
+    if let Ask::Create(name) | Ask::Delete(name) | Ask::OfCopy(name) = ask {
         check_name(name).map_err(|problem| io_error(failure(problem.into())))?;
     }
     let dir = crate::chores::open_for_chore(mount)?;
@@ -95,6 +100,11 @@ pub fn create_snapshot(mount: &Path, name: &str) -> io::Result<()> {
 
 pub fn delete_snapshot(mount: &Path, name: &str) -> io::Result<()> {
     ask(mount, &Ask::Delete(name.into())).map(drop)
+}
+
+/// See [`Node::snapshot_of_copy`]. Ask only a mount whose status names a copy, as that of release 0.2.0 never does.
+pub fn is_snapshot_of_copy(mount: &Path, name: &str) -> io::Result<bool> {
+    Ok(!ask(mount, &Ask::OfCopy(name.into()))?.is_empty())
 }
 
 /// Oldest first.

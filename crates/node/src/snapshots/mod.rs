@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use shoal_disk::recover::read_image;
 use shoal_env::Lane;
+use shoal_format::accounts::Standing;
 use shoal_format::key::range;
 use shoal_format::release::Since;
 use shoal_format::snapshot::{DIRECTORY, Problem, Request, Snapshot, Summary, check_name};
@@ -197,6 +198,19 @@ impl Node {
         check_name(name)?;
         let found = self.known_snapshots().await?.iter().find(|it| it.name == name).map(|it| it.id);
         found.ok_or_else(|| Problem::Missing(name.into()).into())
+    }
+
+    /// The snapshot of this name, if this is a claimed copy and didn't inherit it from its original.
+    pub async fn snapshot_of_copy(&self, name: &str) -> Result<Option<Summary>> {
+        let list = self.known_snapshots().await?;
+        let found = list.iter().find(|it| it.name == name).zip(self.core.volume.arbiter().copy());
+        let Some((snapshot, copy)) = found else { return Ok(None) };
+        let members = Box::pin(read_image(&self.core.volume, snapshot)).await?.0.accounts.members;
+        let (theirs, ours): (Vec<_>, Vec<_>) = members.iter().partition(|(who, _)| **who <= copy.last_node);
+        // A later number alone proves nothing: the original may have given it to a node that never reached the disk.
+        let is_ours = ours.iter().any(|(_, it)| it.counter > 0)
+            || !ours.is_empty() && theirs.iter().all(|(_, it)| it.standing != Standing::Open);
+        Ok(is_ours.then(|| snapshot.summary()))
     }
 
     /// Asks the leader. The blocks of one that has been deleted may have been reused, which looks like damage.
