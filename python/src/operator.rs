@@ -27,7 +27,7 @@ pub fn check(index: &Bound<Index>, data: bool, rate: Option<u64>) -> PyResult<Ch
     std::thread::Builder::new().spawn(move || {
         sender
             .send(match way {
-                Way::Mount(root) => shoal_cluster::check_mount(&path_to(&root), &limits, &shared),
+                Way::Mount(root) => shoal_cluster::check_mount(&path_to(&root), None, &limits, &shared),
                 Way::Node(node) => shoal_cluster::check_node(&node, &limits, &shared),
             })
             .ok()

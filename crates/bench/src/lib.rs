@@ -4,6 +4,15 @@
 //! to run on (`site`), a process for each node (`crew`), one way to use a node whether it is mounted or linked
 //! in (`client`), and a watch on the cluster while it works (`monitor`, `memory`).
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+/// The standard one panics if the reader has gone, which would leave the benchmark's cluster running.
+macro_rules! println {
+    ($($text:tt)*) => {
+        _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*)))
+    };
+}
+
 mod ceiling;
 mod client;
 mod clock;

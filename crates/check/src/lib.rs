@@ -45,7 +45,7 @@ pub use in_use::in_use;
 pub use pass::Progress;
 pub use report::{Damage, Problem, Report};
 
-/// What bounds the checker's memory and time. Only the last three can change whether a volume is found clean.
+/// What bounds the checker's memory and time. Only the last four can change whether a volume is found clean.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Jobs that run side by side. Each takes a window, 4 MiB of sums and up to 16 MiB of reads.
@@ -66,6 +66,8 @@ pub struct Limits {
     pub reads_snapshots: bool,
     /// Where released files' data is looked for.
     pub bucket: Option<Arc<dyn Bucket>>,
+    /// It may be another than the volume's, so what it lacks is no damage, but can't be checked.
+    pub is_bucket_guessed: bool,
 }
 
 impl Default for Limits {
@@ -80,6 +82,7 @@ impl Default for Limits {
             reads_data: true,
             reads_snapshots: false,
             bucket: None,
+            is_bucket_guessed: false,
         }
     }
 }

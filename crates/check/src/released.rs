@@ -44,6 +44,11 @@ impl Released {
         while let Some((ino, outcome, chunk)) = outcomes.next().await {
             let (kind, why) = match outcome {
                 Ok(false) => continue,
+                _ if subject.limits.is_bucket_guessed => {
+                    let why = "the mount names no bucket, and the one beside its configuration doesn't give their data; name the right one with --s3";
+                    subject.unread_bucket.get_or_init(|| why.into());
+                    continue;
+                }
                 Ok(true) => {
                     let (name, _) = chunk.place(subject.volume.id());
                     (

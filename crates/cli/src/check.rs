@@ -20,7 +20,7 @@ use crate::{Exit, print, print_json};
 )]
 pub struct Check {
     /// Any directory of a mount. The whole volume is checked as it is now, while it stays in use
-    #[arg(conflicts_with_all = ["dir", "snapshots"], conflicts_with_all = Reach::FLAGS)]
+    #[arg(conflicts_with_all = ["dir", "snapshots"], conflicts_with_all = Reach::FLAGS.into_iter().filter(|flag| *flag != "s3"))]
     mount: Option<PathBuf>,
     /// Read and verify the files' data too, as is always done on a stopped volume
     #[arg(long)]
@@ -55,7 +55,7 @@ impl Check {
             ..Limits::default()
         };
         let report = Bar::checking(|progress| match (&self.mount, &self.dir) {
-            (Some(mount), _) => shoal_cluster::check_mount(mount, &limits, progress)
+            (Some(mount), _) => shoal_cluster::check_mount(mount, self.reach.s3.clone(), &limits, progress)
                 .with_context(|| format!("can't check {}", mount.display())),
             (_, Some(dir)) => shoal_cluster::check_with_added(dir, &self.reach.stores, &limits, progress),
             _ => self.reach.config().and_then(|config| config.check(&state_dir, &limits, progress)),

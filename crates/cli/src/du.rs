@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use nix::unistd::User;
 use serde::Serialize;
-use shoal_cluster::Bar;
+use shoal_cluster::{Bar, say};
 use shoal_node::Amount;
 
 use crate::snapshot::failure;
@@ -65,10 +65,10 @@ impl Du {
         let (by_user, shut) = counted.map_err(|error| failure(&self.dir, &error))?;
         if shut > 0 {
             let noun = if shut == 1 { "directory" } else { "directories" };
-            eprintln!(
+            say(format_args!(
                 "shoal: {}: this leaves out what is in {shut} {noun} that you may not enter",
                 self.dir.display()
-            );
+            ));
         }
         let mut rows = match self.by {
             None => vec![Row { owner: None, amount: by_user.into_values().sum() }],

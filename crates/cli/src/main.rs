@@ -3,6 +3,9 @@
 //! A command that fails says why in one line. It exits with 2 for bad usage, 75 if it is worth
 //! running again, and otherwise 1; but `check` keeps 1 for damage.
 
+// These macros panic at a closed pipe. `print` and `say` don't.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod background;
 mod backup;
 mod change;

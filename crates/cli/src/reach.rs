@@ -5,13 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, CommandFactory, FromArgMatches};
-use shoal_cluster::{Cluster, Config};
+use shoal_cluster::{Cluster, Config, DEFAULT_CONFIG};
 use shoal_format::Settings;
 use shoal_format::witness::MAX_NAME;
 
 use crate::{Cli, Exit};
-
-const DEFAULT_FILE: &str = "/etc/shoal/shoal.toml";
 
 /// What even a store needs.
 #[derive(Args)]
@@ -38,7 +36,7 @@ impl Trust {
     /// Keys on the command line may be another cluster's, so they rule out this machine's file.
     fn file(&self) -> Option<PathBuf> {
         let is_wanted = |default: &PathBuf| self.keys.is_none() && !self.no_tls && default.exists();
-        self.config.clone().or_else(|| Some(DEFAULT_FILE.into()).filter(is_wanted))
+        self.config.clone().or_else(|| Some(DEFAULT_CONFIG.into()).filter(is_wanted))
     }
 
     pub fn config(&self) -> Result<Config> {
@@ -64,7 +62,7 @@ pub struct Reach {
     trust: Trust,
     /// A TOML file with the S3 bucket for released files, and its keys [default: s3.toml beside --config]
     #[arg(long, value_name = "FILE")]
-    s3: Option<PathBuf>,
+    pub s3: Option<PathBuf>,
     /// Change a setting, such as lease=2s
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
     settings: Vec<String>,
@@ -78,7 +76,7 @@ impl Reach {
         let nowhere = || {
             Exit::with(
                 Exit::USAGE,
-                format!("no volume is named; list its stores in {DEFAULT_FILE}, or see --help"),
+                format!("no volume is named; list its stores in {DEFAULT_CONFIG}, or see --help"),
             )
         };
         if self.stores.is_empty() && self.trust.file().is_none() {

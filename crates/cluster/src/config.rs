@@ -33,6 +33,8 @@ use shoal_format::Settings;
 use shoal_format::status::Status;
 use shoal_node::Node;
 
+pub const DEFAULT_CONFIG: &str = "/etc/shoal/shoal.toml";
+
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Config {
     pub stores: Vec<String>,

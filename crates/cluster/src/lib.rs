@@ -15,6 +15,8 @@
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
 //! learn the state of a process without asking it, and they never look inside a mount.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod bar;
 mod check;
 mod config;
@@ -53,7 +55,7 @@ use shoal_format::witness;
 pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
 pub use check::{check, check_with, check_with_added};
-pub use config::{Config, status};
+pub use config::{Config, DEFAULT_CONFIG, status};
 pub use links::{Original, find_link};
 pub use manifest::{FILE as MANIFEST, Role, Watch};
 use manifest::{Manifest, Name};

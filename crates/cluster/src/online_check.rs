@@ -34,11 +34,25 @@ pub fn config_of(mount: &Path) -> Result<crate::Config> {
     toml::from_slice::<Written>(&shoal_fuse::access_of(mount)?)?.resolve(Path::new("/"))
 }
 
+/// For a mount of release 0.2.0, which doesn't say what file describes its bucket.
+fn usual_s3(config: &Config) -> Option<PathBuf> {
+    let beside = config.keys.as_deref().into_iter().chain([Path::new(crate::DEFAULT_CONFIG)]);
+    beside.map(|path| path.with_file_name("s3.toml")).find(|file| file.exists())
+}
+
 /// `mount` is any directory of one. The caller must be able to read the keys that it was mounted with.
-pub fn check_mount(mount: &Path, limits: &Limits, progress: &Progress) -> Result<Report> {
-    let limits = &with_bucket(limits, shoal_fuse::s3_of(mount));
+/// The bucket is the mount's own, unless `s3` describes one.
+pub fn check_mount(
+    mount: &Path,
+    s3: Option<PathBuf>,
+    limits: &Limits,
+    progress: &Progress,
+) -> Result<Report> {
     let (mut held, snapshot) = HeldSnapshot::take(mount)?;
-    let (env, devices) = config_of(mount)?.connect(Threads::whole_machine())?;
+    let (config, s3) = (config_of(mount)?, s3.or_else(|| shoal_fuse::s3_of(mount)));
+    let guessed = usual_s3(&config).filter(|_| s3.is_none());
+    let limits = &Limits { is_bucket_guessed: guessed.is_some(), ..with_bucket(limits, s3.or(guessed)) };
+    let (env, devices) = config.connect(Threads::whole_machine())?;
     let report = block_on(async {
         let volume = shoal_check::open(&env, &devices, limits).await?;
         check_snapshot(&env, volume, &snapshot, limits, progress).await
