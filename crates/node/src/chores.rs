@@ -1,6 +1,6 @@
 //! Undoing chores whose locks were taken while this node was silent, so that it can keep the rest of its work.
 //!
-//! Staging, releasing and moving a file's data change nothing that a program can read. If nothing else has changed that file
+//! Staging, releasing, trimming and moving a file's data change nothing that a program can read. If nothing else has changed that file
 //! since its last commit, its items can be struck from the uncommitted sets. Whoever did the chore goes by
 //! [`Commits::undoings`](crate::commit::Commits::undoings), or by what it finds in the file.
 

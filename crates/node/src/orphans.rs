@@ -327,6 +327,8 @@ enum Progress {
     Trimmed(Trimmer, bool),
     /// It is open here, and its last close will bring us back.
     Later,
+    /// Our steps could still be undone, so its orphan item must stay until they are committed.
+    Uncommitted,
     Done,
 }
 
@@ -343,6 +345,7 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
             };
             let sequel: Sequel = match progress {
                 Progress::More | Progress::Trimmed(..) => |state, _| state.count_freeing(),
+                Progress::Uncommitted => |_, _| {},
                 Progress::Later => |state, ino| _ = state.orphans.kept.insert(ino, false),
                 Progress::Done => |state, ino| {
                     state.orphans.kept.remove(&ino);
@@ -359,6 +362,7 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
                 trimmer = next;
                 shoal_env::yield_now().await;
             }
+            Progress::Uncommitted => core.sync().await?,
             Progress::Later => return Ok(()),
             Progress::Done => {
                 core.env.mark(Mark::OrphanReaped);
@@ -385,6 +389,7 @@ fn reap_step(txn: &mut Txn, ino: Ino, trimmer: Trimmer) -> Step<Progress> {
     if let Some(file) = seen.filter(|file| file.trimming || file.nlink == 0) {
         if file.trimming && !file.is_dying() {
             let mut file = File::load(txn, ino, Intent::Write)?;
+            txn.can_be_undone = true;
             let (next, has_rival) = trimmer.step(txn, &mut file)?;
             file.store(txn)?;
             return Ok(Progress::Trimmed(next, has_rival));
@@ -399,6 +404,8 @@ fn reap_step(txn: &mut Txn, ino: Ino, trimmer: Trimmer) -> Step<Progress> {
         if !file.destroy(txn)? {
             return Ok(Progress::More);
         }
+    } else if txn.state.items.uncommitted().any(|changes| changes.undoable.contains(&ino)) {
+        return Ok(Progress::Uncommitted);
     }
     let key = Key::orphan(txn.state.life().who, ino);
     txn.lock(key.only(), Intent::Write)?;

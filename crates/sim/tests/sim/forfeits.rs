@@ -217,3 +217,35 @@ fn a_new_leader_closes_a_node_whose_locks_its_predecessor_took() {
         assert_eq!(absent.sync().await, Err(Error::Lost));
     });
 }
+
+#[test]
+fn a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work() {
+    let mut shape = small();
+    (shape.settings.absence_timeout, shape.settings.lock_idle_time) = (120 * SECOND, LONG);
+    shape.settings.trim_step_spans = 1;
+    play(0..6, shape, async |cluster, [absent, other]| {
+        let large = absent.create(Ino::ROOT, "large", FileType::Regular).await.unwrap();
+        let own = absent.create(Ino::ROOT, "own", FileType::Regular).await.unwrap();
+        for span in 0..8 {
+            absent.write(large, span * shoal_format::limits::SPAN_BYTES, Blob(vec![7; 4096].into())).await.unwrap();
+        }
+        absent.sync().await.unwrap();
+        // The commit has the truncation, and the steps that follow it are left in the open set.
+        absent.call(Op::Resize { ino: large, size: 5 }).await.unwrap();
+        let pausing = async {
+            while cluster.world.count(Mark::Commit) < 2 {
+                cluster.world.sleep(SECOND / 100_000).await;
+            }
+            sever(cluster, absent.process.machine, cluster.servers());
+            absent.write(own, 0, "unsynced".into()).await.unwrap();
+            other.call(Op::Read { ino: large, offset: 0, len: 9 }).await.unwrap();
+            cluster.world.heal();
+        };
+        let (synced, ()) = futures::join!(absent.sync(), pausing);
+        assert_eq!((synced, absent.sync().await), (Ok(()), Ok(())));
+        assert_eq!(cluster.world.count(Mark::ChoresDropped), 1);
+        cluster.world.sleep(5 * SECOND).await;
+        absent.sync().await.unwrap();
+        assert_eq!(cluster.check().await.data_bytes, 4096);
+    });
+}
