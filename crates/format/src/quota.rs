@@ -163,6 +163,8 @@ pub struct Bulletin {
     pub last_removal: u64,
     /// Some node can't commit its changes under these in time, so what is used may be far more than it says.
     pub in_doubt: crate::release::Since<17, Vec<Subject>>,
+    /// The most that any node's [heartbeat](crate::wire::Call::Heartbeat) has lately given.
+    pub used_before_overwrites: crate::release::Since<17, Vec<(Subject, i128)>>,
 }
 
 impl Bulletin {

@@ -17,6 +17,8 @@ pub struct Bulletins {
     pub silent_until: Mutex<Instant>,
     /// For each quota, until when some node is taken to be behind with its commits.
     pub in_doubt_until: Mutex<BTreeMap<Subject, Instant>>,
+    /// See [`Bulletin::used_before_overwrites`]. Each figure holds until the time beside it.
+    overwritten: Mutex<BTreeMap<Subject, (i128, Instant)>>,
 }
 
 impl Bulletins {
@@ -30,13 +32,27 @@ impl Bulletins {
         all.keys().copied().collect()
     }
 
+    pub fn note_overwrites(&self, used_before: Vec<(Subject, i128)>, until: Instant) {
+        for (subject, used) in used_before {
+            let mut all = self.overwritten.lock();
+            let most = all.entry(subject).or_default();
+            *most = (used, until).max(*most);
+        }
+    }
+
     pub fn latest(&self, state: &State, now: Instant, lasts: Duration) -> Bulletin {
         let (bulletin, until) = &mut *self.latest.lock();
         if now >= *until {
             let spares_nameless = !state.away.is_empty() || now < *self.silent_until.lock();
             (*bulletin, *until) = (after(bulletin, state, spares_nameless), now + lasts);
         }
-        Bulletin { in_doubt: Since(self.in_doubt(now)), ..bulletin.clone() }
+        let mut overwritten = self.overwritten.lock();
+        overwritten.retain(|_, (_, until)| now < *until);
+        Bulletin {
+            in_doubt: Since(self.in_doubt(now)),
+            used_before_overwrites: Since(overwritten.iter().map(|(it, (used, _))| (*it, *used)).collect()),
+            ..bulletin.clone()
+        }
     }
 }
 
@@ -60,6 +76,7 @@ fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
         is_whole: true,
         edition,
         in_doubt: Since::default(),
+        used_before_overwrites: Since::default(),
         last_removal: if has_lost_any { edition } else { last.last_removal.max(1) },
     }
 }

@@ -152,7 +152,7 @@ impl State {
                 self.tails.closed(ino);
                 self.own_kernel.closed(ino);
                 self.orphans.closed(ino);
-                self.quotas.overwrites.closed(ino);
+                self.end_overwrite(ino);
                 self.look_at_orphan(ino);
                 self.answer_recalls_of([&range::whole(ino)]);
             }

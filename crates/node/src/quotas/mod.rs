@@ -49,7 +49,7 @@ pub struct Quotas {
     in_doubt: Vec<Subject>,
     /// Until then we go by the news all the same, since all nodes have just committed.
     trusted_until: BTreeMap<Subject, Instant>,
-    pub overwrites: overwrites::Overwrites,
+    overwrites: overwrites::Overwrites,
 }
 
 /// Which quotas can refuse a transaction.
@@ -123,7 +123,8 @@ impl State {
     }
 
     fn adopt_quotas(&mut self, bulletin: &Bulletin) {
-        let Quotas { table, is_any_tight, in_doubt, .. } = &mut self.quotas;
+        let Quotas { table, is_any_tight, in_doubt, overwrites, .. } = &mut self.quotas;
+        overwrites.hear(&bulletin.used_before_overwrites.0);
         in_doubt.clone_from(&bulletin.in_doubt.0);
         *is_any_tight |= !in_doubt.is_empty() || !bulletin.quotas.is_empty();
         if bulletin.is_whole {
@@ -197,13 +198,15 @@ impl Txn<'_> {
         {
             return Miss::Quota(grown.to_vec()).stop();
         }
+        let resized = self.resized.filter(|(ino, ..)| self.state.opens.contains_key(ino));
+        let mut must_tell = false;
         for (subject, more) in growth {
             let quota = quotas.with_own(subject, &quotas.table.all[&subject]);
-            let overwrites = self.resized.is_some_and(|(ino, from, to)| {
-                self.state.opens.contains_key(&ino)
-                    && quotas.overwrites.allows((subject, &quota), ino, from, to)
-            });
-            if overwrites
+            if let Some((ino, from, _)) = resized.filter(|(_, from, to)| to < from) {
+                must_tell |= quotas.overwrites.note((subject, &quota), ino, from);
+            }
+            if resized
+                .is_some_and(|(ino, from, to)| quotas.overwrites.allows((subject, &quota), ino, from, to))
                 || !refuses(&quota, more)
                 || quota.is_filling && self.liability == Liability::Settled
             {
@@ -219,6 +222,9 @@ impl Txn<'_> {
             }
             self.state.env.mark(Mark::QuotaRefused);
             return Err(Problem::Exceeded.into());
+        }
+        if must_tell && self.state.may_beat() {
+            drop(self.state.heartbeat());
         }
         // The other nodes should hear of it soon.
         if uses_one_up {

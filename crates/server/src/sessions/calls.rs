@@ -22,11 +22,20 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile, served, behind, presses } => {
+            Call::Heartbeat {
+                stamped,
+                urgent,
+                has_unsafe_sendfile,
+                served,
+                behind,
+                presses,
+                used_before_overwrites,
+            } => {
                 let now = parts.env.now();
                 let doubts =
                     behind.0.into_iter().map(|subject| (subject, now + parts.settings.longest_silence()));
                 parts.backlog.bulletins.in_doubt_until.lock().extend(doubts);
+                parts.backlog.bulletins.note_overwrites(used_before_overwrites.0, now + parts.settings.lease);
                 self.with_roster(|roster| {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {
