@@ -6,8 +6,8 @@
 
 **Cause.** The rest of a truncated file is freed in the background, and those steps counted as changes under the lock that was taken.
 
-**Fix.** None yet. They could be undone, as staging is.
+**Fix.** Those steps are undone, as staging is (`node/chores.rs`), and then taken again. The file's orphan item is deleted only once they are committed, or an undoing would leave nobody to free the rest.
 
-**Test.** `trimming-ends-a-paused-mount`.
+**Tests.** `trimming-ends-a-paused-mount`. `a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work` in `sim/forfeits.rs` cuts the node off while steps are uncommitted.
 
-[A patch](../patches/F710.patch) has a fix, and has never been compiled.
+**Cost.** One more commit, in the background, after a truncation that took several steps.

@@ -8,9 +8,9 @@ use shoal_format::quota::{Label, Relabelling, Subject, trees_around};
 use shoal_format::{Ino, Kind};
 
 use super::Liability;
-use super::relabel::Depth;
 use crate::Error;
 use crate::fs::File;
+use crate::state::State;
 use crate::txn::{Step, Txn};
 
 /// Each link's directory must be locked. So of a file with more, the rest are read only if its label may have lost its
@@ -20,24 +20,19 @@ const LINKS_READ: usize = 32;
 impl File {
     /// Comes before it gets a name in `dir`, for which it may lose one in another.
     pub fn enter(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>) -> Step<()> {
-        if self.is_wholly_in(dir.label.tree) {
-            Ok(())
-        } else {
-            self.follow(txn, dir, lost, Depth::InnerTrees)
-        }
+        if self.is_wholly_in(dir.label.tree) { Ok(()) } else { self.follow(txn, dir, lost) }
     }
 
-    pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>, depth: Depth) -> Step<()> {
+    pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>) -> Step<()> {
         if !self.is_dir() && self.nlink > u32::from(lost.is_some()) {
             return self.label_by_names(txn, Some(dir.ino), lost);
         }
         if let Some(top) = &mut self.label.top {
             top.outer = dir.label.tree;
-            if depth == Depth::InnerTrees {
-                self.put_in_tree(txn, self.ino, depth);
-            }
+            // Which trees nest decides which one a file with several names counts towards.
+            self.put_in_tree(txn, self.ino);
         } else {
-            self.put_in_tree(txn, dir.label.tree, depth);
+            self.put_in_tree(txn, dir.label.tree);
         }
         Ok(())
     }
@@ -52,17 +47,12 @@ impl File {
     }
 
     /// A directory's children follow later.
-    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino, depth: Depth) {
+    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino) {
         self.label.tree = tree;
         if self.is_dir() {
             let (by, serial) = (txn.state.life().who, txn.state.relabeller.next_serial());
-            // A mark doesn't say how deep its pass was to go.
-            let overtakes = self.label.relabelling.replace(Relabelling { by, serial }).is_some();
-            if overtakes || depth == Depth::InnerTrees {
-                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::InnerTrees), self.ino);
-            } else {
-                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::OwnTree), self.ino);
-            }
+            self.label.relabelling = Some(Relabelling { by, serial });
+            txn.afterwards(State::relabel_soon, self.ino);
         }
     }
 

@@ -227,7 +227,10 @@ fn a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work() {
         let large = absent.create(Ino::ROOT, "large", FileType::Regular).await.unwrap();
         let own = absent.create(Ino::ROOT, "own", FileType::Regular).await.unwrap();
         for span in 0..8 {
-            absent.write(large, span * shoal_format::limits::SPAN_BYTES, Blob(vec![7; 4096].into())).await.unwrap();
+            absent
+                .write(large, span * shoal_format::limits::SPAN_BYTES, Blob(vec![7; 4096].into()))
+                .await
+                .unwrap();
         }
         absent.sync().await.unwrap();
         // The commit has the truncation, and the steps that follow it are left in the open set.
