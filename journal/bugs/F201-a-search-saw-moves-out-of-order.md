@@ -19,4 +19,9 @@ The link could have marked the old name as changed instead. That is free, but th
 
 **A change of tags** is no breach. It bears on no path or permission, and a search owes nothing to tags that aren't synced: it gives the same answer if that node dies.
 
-**What is left.** An independent test found that `ln f f.tmp; mv f.tmp elsewhere` waits for no commit in either step (`search-misses-a-paused-nodes-renamed-link`).
+## One rule for links and moves
+
+An independent test then found that `ln f f.tmp; mv f.tmp elsewhere` waited for no commit in either step (`search-misses-a-paused-nodes-renamed-link`). And the wait made `cp -al` [too slow](F221-each-link-takes-a-commit.md).
+So the list of calls that wait gave way to [locks on places](../decisions/commits-in-the-order-of-calls.md#places), by which a mover finds any such change.
+
+**Tests.** That trial, and `a_silent_nodes_links_and_moves_are_seen_or_lost_once_a_directory_above_has_changed` in `sim/order.rs`. The model now binds a search to each link, move and deletion of a link beneath a directory that has changed since (`sim/model/order.rs`).

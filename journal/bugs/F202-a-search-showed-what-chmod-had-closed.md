@@ -19,6 +19,19 @@ An independent test found both.
 
 **The cost.** A committed file's move waits for a commit more often: also when the directory that is above both places isn't cached.
 
-**What is left.** An independent test of the fix found three cases, all in `node/search/order.rs`. `surely_includes` takes a spilled ACL for none, so a move beside an ACL of 60 entries isn't awaited; 30 entries hold. `compare` returns early when the count of links falls, so a rename over a file's only visible name isn't either. And a `chmod` takes from a silent node only the committed names beneath the directory.
+## Four more
 
-At first a common ancestor that wasn't cached counted as closed. A program that renames by descriptors never looks at that directory, so each of its moves took a commit, and `long-backlog-checkpoint` once made too few. Such an ancestor is now passed over, which leaves a fourth case. Reading it in the transaction would close that.
+An independent test found three, and a change for speed opened the fourth.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A move beside an ACL of 60 entries | An ACL that had spilled from its inode was taken for none | It is read. Until then nobody is known to be let in |
+| A rename over a file's only visible name | A falling count of links ended the comparison | A change is judged by the directories that a file has left and entered, whatever the call |
+| A move past a closed parent that wasn't cached | That parent was passed over, or each move by descriptors would have taken a commit | The operation fetches it, as a guess. If that is slow, the move is committed |
+| A `chmod` of a directory into which a silent node had moved a file | Only committed names were taken from that node | [Locks on places](../decisions/commits-in-the-order-of-calls.md#places) |
+
+The parent isn't simply locked in the transaction, since that would cost a silent node which had made a file there its work.
+
+**Tests.** `search-shows-what-a-rename-has-hidden` has the first three, and `search-shows-what-a-paused-node-moved-beneath-a-chmod` the last. The model has all but the first, since it knows no ACLs; `sim/order.rs` plays them.
+
+**The cost.** Each move between two directories whose common parent is more closed than the first takes a commit.

@@ -1,9 +1,9 @@
-# F221: each link into another directory takes a commit (open)
+# F221: each link into another directory took a commit
 
 **How it showed.** `hard-linked-copies` makes 116,000 links, and took 171 s. In two full runs of CI it then took 750 s, and more than its limit of 900 s.
 
 **Cause,** by reading. [F201's fix](F201-a-search-saw-moves-out-of-order.md) has such a link wait for its commit, and the leader now flushes a note for each.
 
-**A fix** would make a directory's mover find a silent node's new links, so that `link` needn't wait.
+**Fix.** A directory's mover now finds a silent node's links by [locks on places](../decisions/commits-in-the-order-of-calls.md#places). So only the first eight of a series wait.
 
-**Test.** `hard-linked-copies` is unchanged, and is listed as a race.
+**Test.** `hard-linked-copies`, unchanged. `keep_moving` in `sim/order.rs` demands that the twentieth move takes no time.

@@ -25,6 +25,27 @@ The question is the notice that `du` uses, so nodes and leaders of 0.2.0 answer 
 **A silent node** can't answer, and may come back with a rename from before the move. Going ahead would be wrong, and fencing it would cost work that has nothing to do with the move.
 So after its lease the caller lists the subtree, and takes a shared lock on each committed name. The node then loses its work just if it had removed one of those.
 
+## Places
+
+Names don't give away a link, a move *into* the subtree, or a change to another name of a file that lies there. At first some of those calls waited for their commit. Each test found another that had to, and `cp -al` became [four times slower](../bugs/F221-each-link-takes-a-commit.md).
+Only the last of these options was built.
+
+| | Verdict |
+|---|---|
+| Commit every change of the directories that hold a file | A commit for each file of `cp -al` or `mv *` |
+| The mover locks the inodes and directories beneath | It would end a silent node that had only written there |
+| The changer locks all ancestors of all the file's names | Many requests for a file with many links, and it would end silent nodes that hold those ancestors |
+| The mover waits for a silent node that has any such change | One node that is cut off would stop every directory's move for a minute |
+| **A key for each inode's place, which no item has** | Chosen |
+
+A node shares all those keys by one lock. The keys of a file that it moves or links, and of the directory that it enters, count as changed until the commit. A mover that meets silence takes the key of each inode in its listing.
+The existing rule for forfeits does the rest: the node loses its work just if it had changed one. No message or stored item is new, and a leader of 0.2.0 grants such locks.
+
+A node that lacks the lock commits before it returns. It asks for the lock only after eight such calls in a row, each within a second of the last. So somebody's odd `mv` or `ln` never puts their node's work at risk.
+
+**The cost.** Those eight calls take a commit each. A node that falls silent amid a longer series loses its unsynced work if a directory above one of those files is moved or closed, as it did for renames before.
+Any directory's move then begins its forfeit, so a failover before its return closes it.
+
 ## Wrong guesses
 
 An independent test broke the first version in three ways, each now a trial:

@@ -9,7 +9,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
 use shoal_format::totals::Sums;
 use shoal_format::wire::DirectoryChanges;
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, Kind, Ptr, Tag};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, KeyRange, Kind, Ptr, Tag};
 
 use crate::items::Value;
 
@@ -69,6 +69,15 @@ pub struct Changes {
 impl Changes {
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    /// Whether an item in `keys` has changed, or a [place](crate::search::places).
+    pub fn has_any_in(&self, keys: &KeyRange) -> bool {
+        self.items.range(&keys.start..&keys.end).next().is_some() || self.places_in(keys).next().is_some()
+    }
+
+    pub fn places_in(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = &Key> {
+        self.visible.places.range(&keys.start..&keys.end)
     }
 
     pub fn data_bytes(&self) -> u64 {

@@ -66,6 +66,7 @@ impl State {
         };
         let mut changed = self.items.uncommitted().flat_map(|changes| changes.inos_within(keys));
         changed.any(|ino| self.items.uncommitted().any(|changes| is_lasting(changes, ino)))
+            || self.items.uncommitted().any(|changes| changes.places_in(keys).next().is_some())
     }
 
     /// Undoes all changes in `keys`, none of which is lasting. The leader must be refusing our commits.

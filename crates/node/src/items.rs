@@ -79,7 +79,7 @@ impl Items {
     }
 
     pub fn has_changes_in(&self, keys: &KeyRange) -> bool {
-        self.uncommitted().any(|changes| changes.items.range(&keys.start..&keys.end).next().is_some())
+        self.uncommitted().any(|changes| changes.has_any_in(keys))
     }
 
     pub fn changed(&self, key: &Key) -> Option<&Option<Value>> {

@@ -66,7 +66,13 @@ impl Node {
 
     /// The leader's account of the cluster. Waits out a failover, but not an outage.
     pub async fn status(&self) -> Result<Status> {
-        let Core { env, settings, volume, .. } = &*self.core;
+        self.core.status().await
+    }
+}
+
+impl Core {
+    pub async fn status(&self) -> Result<Status> {
+        let Core { env, settings, volume, .. } = self;
         let until = env.now() + 2 * (settings.leader_timeout + settings.lease);
         loop {
             let asked = env.timeout(until - env.now(), ask_status(env, volume)).await;

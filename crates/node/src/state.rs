@@ -140,6 +140,7 @@ pub struct State {
     pub snapshots: Snapshots,
     pub quotas: Quotas,
     pub relabeller: Relabeller,
+    pub placings: crate::search::places::Placings,
     pub meters: Meters,
     pub troubles: Troubles,
 }
@@ -209,6 +210,7 @@ impl Core {
                 snapshots: Snapshots::default(),
                 quotas: Quotas::default(),
                 relabeller: Relabeller::default(),
+                placings: Default::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),
             }),

@@ -65,7 +65,18 @@ impl Client {
         tracing::trace!("calling {op:?}");
         let pending = Pending(&self.judge, self.judge.model.lock().begin(self.id, op.clone()));
         // Others can see a rename while its call still waits for kernels and searches.
-        let (mut performing, mut due) = (pin!(op.perform(&self.node)), None);
+        let performing = async {
+            match &op {
+                // Only this gives its answer before the wait.
+                &Op::Link { ino, at: (dir, ref name) } if !in_full => {
+                    let linked =
+                        self.node.link_as(shoal_node::Actor::ROOT, ino, dir, name.as_bytes()).await?;
+                    Ok(Answer::Facts((&linked).into()))
+                }
+                op => op.perform(&self.node).await,
+            }
+        };
+        let (mut performing, mut due) = (pin!(performing), None);
         let polling = poll_fn(|context| {
             self.judge.model.lock().took_effect = false;
             let polled = performing.as_mut().poll(context);
@@ -85,12 +96,12 @@ impl Client {
             (Some(due), Ok(got)) => Err(format!("{op:?} gave {got:?}; expected {due:?}")),
             (Some(_), Err(error)) => model.failed(self.id, error),
         });
-        if in_full && outcome.is_ok() && matches!(op, Op::Rename { .. } | Op::Permit { .. }) {
+        if in_full && outcome.is_ok() && op.is_change() {
             if let Op::Permit { ino, .. } = op {
                 let known = self.node.searches_know(ino).await;
                 known.inspect_err(|error| self.judge.rule(|model| model.failed(self.id, error)))?;
             }
-            self.judge.rule(|model| model.binds_searches(pending.1));
+            self.judge.rule(|model| model.returned(pending.1));
         }
         outcome
     }

@@ -246,7 +246,10 @@ impl Filesystem for Requests {
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (asker, name) = (Asker::of(request), own(name));
-        change!(self, reply, |fs| fs.unlink(asker, ino(dir), &name).await, |_unanswered| reply.ok());
+        change!(self, reply, |fs| {
+            let unanswered = fs.unlink(asker, ino(dir), &name).await?;
+            fs.node.searches_know(ino(dir)).await.map(|_| unanswered)
+        }, |_unanswered| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -287,9 +287,12 @@ impl Node {
     }
 
     pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.unlink_as(Actor::ROOT, dir, name).await
+        self.unlink_as(Actor::ROOT, dir, name).await?;
+        self.core.env.witness(shoal_env::Milestone::TookEffect);
+        self.searches_know(dir).await.map(drop)
     }
 
+    /// [`Node::searches_know`] must follow, for `dir`.
     pub async fn unlink_as(&self, actor: &Actor, dir: Ino, name: &[u8]) -> Result<()> {
         self.core.transact(Effect::Deletes, |txn| remove(txn, actor, dir, name, false).map(drop)).await
     }

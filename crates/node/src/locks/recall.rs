@@ -105,7 +105,7 @@ impl State {
 
     /// True if nothing in `keys` is uncommitted. If something is, it soon won't be.
     fn commit_range(&mut self, keys: &KeyRange) -> bool {
-        if self.items.open.items.range(&keys.start..&keys.end).next().is_some() {
+        if self.items.open.has_any_in(keys) {
             self.want_commit();
         }
         !self.items.has_changes_in(keys)
@@ -124,6 +124,7 @@ impl State {
         let mut in_use = Vec::new();
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
+            in_use.extend(ends(changes.places_in(keys).cloned()));
         }
         let (elsewhere, here) = self.untold_within(keys);
         in_use.extend(ends(elsewhere).chain(ends(here)));

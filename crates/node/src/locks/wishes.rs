@@ -47,7 +47,7 @@ impl Wishes {
             Kind::Entry if is_busy => self.series_of(&range, now).unwrap_or_else(|| range.clone()),
             Kind::Entry if range.end == key.next() && !self.is_at_home(key.ino, now) => range.clone(),
             Kind::Entry => range::kind(key.ino, Kind::Entry),
-            _ if self.directory == key.ino => range::body(key.ino),
+            _ if self.directory == key.ino || key.ino == Ino::VOLUME => range::body(key.ino),
             _ if self.step_to(key.ino, now) => range::group(key.ino),
             _ => range::whole(key.ino),
         };

@@ -10,6 +10,8 @@
 //! A caller decides how much work a search is. So none of that is done under the node's mutex, and all in the caller's task
 //! but for an exact search's first hits.
 
+mod audience;
+mod barrier;
 mod candidates;
 mod connections;
 mod counts;
@@ -24,6 +26,7 @@ mod once;
 mod order;
 mod own;
 mod paths;
+pub mod places;
 mod plan;
 mod sifter;
 mod snapshot;
@@ -41,6 +44,7 @@ use shoal_format::wire::{Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
+pub use self::barrier::Barrier;
 use self::candidates::Candidates;
 pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
@@ -51,7 +55,7 @@ use self::given::Given;
 pub use self::meanwhile::Activity;
 use self::metered::Metered;
 pub use self::once::{Batches, Once, Pass};
-pub use self::order::{Barrier, Bearing, Visible};
+pub use self::order::{Bearing, Visible};
 use self::own::Overlay;
 pub use self::paths::Facts;
 use self::plan::Plan;

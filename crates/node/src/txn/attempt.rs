@@ -1,6 +1,7 @@
 //! One run of an operation. Its changes join the open set all together, or not at all.
 
 use shoal_format::limits::SECTOR;
+use shoal_format::lock::Intent;
 use shoal_format::snapshot::Problem;
 use shoal_format::{Extent, Ino, Kind, Timestamp};
 
@@ -58,7 +59,9 @@ impl<'a> Txn<'a> {
         if !self.state.has_lease(self.now) {
             return Miss::Lease.stop();
         }
-        if effect != Effect::Reads && !self.state.skips_backlog(self.op.pages_of) {
+        // It was admitted just before the barrier. On a node that is always short of room it would never get past both.
+        let is_admitted = self.op.barrier.is_open() && self.state.snapshots.paused_by.is_none();
+        if effect != Effect::Reads && !is_admitted && !self.state.skips_backlog(self.op.pages_of) {
             self.state.admit(self.now)?;
         }
         let output = body(self);
@@ -77,6 +80,9 @@ impl<'a> Txn<'a> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
             let bearing = self.bearing()?;
+            for place in &bearing.places {
+                self.state.locks.use_now(&place.only(), Intent::Read, None, self.now);
+            }
             self.apply(effect)?;
             self.state.note_bearing(bearing);
         }
@@ -95,7 +101,9 @@ impl<'a> Txn<'a> {
         }
         let writes = self.writes.iter().map(|(key, value)| (key, value.as_deref()));
         let bearing = self.state.bearing_of(writes, self.reshapes)?;
-        if self.op.barrier.is_passed(&bearing.dirs) {
+        if !bearing.lacking.is_empty() && bearing.dirs.is_empty() && self.op.levels_left > 0 {
+            Miss::Surroundings(bearing.lacking).stop()
+        } else if self.op.barrier.is_passed(&bearing.dirs) {
             Ok(bearing)
         } else {
             Miss::Barrier(bearing.dirs).stop()

@@ -43,6 +43,8 @@ pub enum Miss {
     Watchers(Ino, Range<u64>),
     /// Other nodes may have changes beneath these directories, which must be committed first.
     Barrier(Vec<Ino>),
+    /// What could spare it a commit: see [`Bearing::lacking`](crate::search::Bearing::lacking).
+    Surroundings(Vec<Ino>),
 }
 
 pub type Step<T> = std::result::Result<T, Stop>;
@@ -62,7 +64,7 @@ impl Miss {
         match self {
             Miss::Lease => Cause::Lease,
             Miss::Locks(_) | Miss::Untold(_) | Miss::Watchers(..) | Miss::Barrier(_) => Cause::Lock,
-            Miss::Items(..) | Miss::Sector(_) | Miss::Chunks(_) => Cause::Read,
+            Miss::Items(..) | Miss::Sector(_) | Miss::Chunks(_) | Miss::Surroundings(_) => Cause::Read,
             Miss::Space(_) | Miss::Inodes | Miss::Quota(_) => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
             Miss::Room | Miss::Pace(_) => Cause::Backlog,

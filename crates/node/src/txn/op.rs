@@ -36,6 +36,8 @@ use crate::{Error, Result};
 const UNBROKEN_FILLS: u32 = 8;
 /// After so many requests for one inode's locks, optional ones are taken to have been declined.
 const OPTIONAL_TRIES: u32 = 3;
+/// An operation fetches its surroundings so often at most. Each time it learns of one more level.
+const SURROUNDING_LEVELS: u32 = 8;
 
 /// What an operation keeps from one run to the next.
 pub struct Op<'a> {
@@ -59,6 +61,8 @@ pub struct Op<'a> {
     pub has_asked_watchers: bool,
     pub has_settled_quotas: bool,
     pub barrier: crate::search::Barrier,
+    /// How often it may still fetch its surroundings.
+    pub levels_left: u32,
     /// When it was first refused space.
     refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
@@ -103,6 +107,7 @@ enum Wait {
     Quota(Vec<crate::Subject>),
     Watchers(Ino, Range<u64>, OpId),
     Barrier(Vec<Ino>, OpId),
+    Surroundings(Vec<Ino>),
 }
 
 impl Core {
@@ -243,6 +248,7 @@ impl<'a> Op<'a> {
             has_asked_watchers: false,
             has_settled_quotas: false,
             barrier: Default::default(),
+            levels_left: SURROUNDING_LEVELS,
             refused_at: None,
             pins_below: None,
             untold: None,
@@ -265,6 +271,7 @@ impl<'a> Op<'a> {
             }
         }
         self.waiting = Some((miss.cause(state), state.env.now()));
+        self.barrier.close();
         let filled = match &miss {
             Miss::Locks(wanted) if self.passes_queue => Some(wanted[0].0.start.ino),
             _ => None,
@@ -330,6 +337,7 @@ impl<'a> Op<'a> {
             Miss::Room => Wait::Room,
             Miss::Quota(subjects) => Wait::Quota(subjects),
             Miss::Barrier(dirs) => Wait::Barrier(dirs, id),
+            Miss::Surroundings(lacking) => Wait::Surroundings(lacking),
             Miss::Pace(until) => Wait::Until(until),
             Miss::Watchers(ino, bytes) => {
                 self.has_asked_watchers = true;
@@ -432,6 +440,11 @@ impl<'a> Op<'a> {
                 core.settle_quotas(subjects).await.map(|()| self.has_settled_quotas = true)
             }
             Wait::Barrier(dirs, id) => Box::pin(self.barrier.try_to_pass(core, id, dirs)).await,
+            Wait::Surroundings(lacking) => {
+                let is_quick = crate::search::places::fetch(core, lacking).await;
+                self.levels_left = if is_quick { self.levels_left - 1 } else { 0 };
+                Ok(())
+            }
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);

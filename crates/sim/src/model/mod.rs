@@ -17,6 +17,7 @@ mod contents;
 mod file_locks;
 mod limbo;
 mod op;
+mod order;
 mod search;
 mod snapshots;
 mod tree;
@@ -75,6 +76,7 @@ struct Change {
     who: Incarnation,
     commit: Option<u64>,
     fate: Fate,
+    placing: order::Placing,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -194,9 +196,11 @@ impl Model {
 
     /// For a change that has taken effect before its call returns. Gives what that must answer.
     pub fn end_early(&mut self, began: Moment) -> Result<Answer, String> {
-        let linked = if let Op::Link { ino, .. } = self.calls[&began].op { Some(ino) } else { None };
-        self.end(began, Ok(&Answer::Done))?;
-        Ok(linked.and_then(|ino| self.tree.facts(ino)).map_or(Answer::Done, Answer::Facts))
+        let linked =
+            if let Op::Link { ino, .. } = self.calls[&began].op { self.tree.facts(ino) } else { None };
+        let due =
+            linked.map_or(Answer::Done, |facts| Answer::Facts(Facts { nlink: facts.nlink + 1, ..facts }));
+        self.end(began, Ok(&due)).map(|()| due)
     }
 
     pub fn end(&mut self, began: Moment, outcome: Result<&Answer, &Error>) -> Verdict {
@@ -308,7 +312,9 @@ impl Model {
             ensure!(!self.versions.contains_key(&new), "{op:?} gave inode {new} a second time");
             self.made.push((new, by));
         }
+        let names = self.names_before(op);
         let touched = self.tree.apply(op, new);
+        let placing = self.placing(op, began, names);
         if let Answer::Facts(facts) = got {
             let expected = self.tree.facts(touched[0]);
             ensure!(expected == Some(*facts), "{op:?} gave {facts:?}; expected {expected:?}");
@@ -325,6 +331,7 @@ impl Model {
                 who,
                 commit: None,
                 fate: Fate::Open,
+                placing,
             });
         }
         self.look_again();

@@ -6,7 +6,7 @@
 //! and may give none that can't.
 //!
 //! But a path keeps the order of the calls: it has no directory in a place that it got only after a name further down was gone.
-//! And a search is bound to see a directory's move, or a loss of rights, once that call has returned.
+//! And a search is bound to see some changes that aren't synced: see `order`.
 
 use std::collections::BTreeSet;
 
@@ -15,21 +15,21 @@ use shoal_node::{FileType, Hit, Query};
 
 use super::{Fate, Model, Moment, NodeId, Place, Verdict, ensure};
 
-const READ: u16 = 4;
+pub(super) const READ: u16 = 4;
 /// A directory must be both listed and searched.
-const ENTER: u16 = 5;
+pub(super) const ENTER: u16 = 5;
 const NEVER: Moment = Moment(u64::MAX);
 
 /// All that a search cares about in a file, as one change left it.
 #[derive(Debug)]
 pub struct Version {
-    change: usize,
-    names: BTreeSet<Place>,
+    pub(super) change: usize,
+    pub(super) names: BTreeSet<Place>,
     /// When the call began that last changed those.
     moved: Moment,
     tags: Vec<Tag>,
-    kind: FileType,
-    mode: u16,
+    pub(super) kind: FileType,
+    pub(super) mode: u16,
     uid: u32,
 }
 
@@ -56,23 +56,6 @@ impl Model {
             mode: file.mode,
             uid: file.uid,
         });
-    }
-
-    /// The rename or `chmod` that was called just after `began` has done all its waiting.
-    pub fn binds_searches(&mut self, began: Moment) -> Verdict {
-        let Some(change) = self.history.iter().rposition(|it| it.began == began) else {
-            return Ok(());
-        };
-        let binds = |versions: &Vec<Version>| {
-            let at = versions.partition_point(|version| version.change < change);
-            let Some([old, new]) = versions.get(at.wrapping_sub(1)..=at) else { return false };
-            let is_moved = new.kind == FileType::Directory && !new.names.is_empty() && new.names != old.names;
-            new.change == change
-                && matches!(self.history[versions[0].change].fate, Fate::DurableSince(since) if since < began)
-                && (is_moved || !new.names.is_empty() && old.mode & !new.mode & READ != 0)
-        };
-        let (by, done) = (self.history[change].by, self.history[change].done);
-        if self.versions.values().any(binds) { self.synced(by, Moment(done.0 + 1)) } else { Ok(()) }
     }
 
     /// Judges the hits so far. Unless they are `complete`, only up to the last of them.

@@ -71,7 +71,7 @@ impl Tree {
         Some(Facts { ino, kind, mode, uid, nlink, size: file.contents.size })
     }
 
-    fn parent(&self, dir: Ino) -> Option<Ino> {
+    pub(super) fn parent(&self, dir: Ino) -> Option<Ino> {
         Some(self.files.get(&dir)?.names.first()?.0)
     }
 
