@@ -745,7 +745,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F817: `shoal tag` grew without end on input with no newline](bugs/F817-endless-name.md)
 - [F820: import misread a thousands comma, an address and ten spellings of dates](bugs/F820-import-misreads-more-cells.md)
 - [F823: an outer quota forgot the files of an inner tree that had ended](bugs/F823-outer-quota-forgets-an-inner-tree.md)
-- [F825 and others: holes in the fixes of quotas, locks, import and mounts (open)](bugs/F825-holes-in-later-fixes.md)
+- [F825: a new outer quota took a linked file from an inner tree](bugs/F825-outer-quota-took-a-linked-file.md)
 - [F901: an NFS client's synced rename was undone](bugs/F901-nfs-rename-lost.md)
 - [F902: a lock was reclaimed over another node's update](bugs/F902-nfs-lock-reclaimed.md)
 - [F903: an SMB client's `fsync` succeeded after its writes were lost](bugs/F903-smb-sync-after-lost-writes.md)
