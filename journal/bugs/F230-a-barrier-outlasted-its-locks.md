@@ -10,6 +10,6 @@
 
 A review found the same mistake with silent nodes. Once the names beneath a directory had been taken, any later silence was put down to the same node. They are now taken again if a node has fallen silent since.
 
-**Test.** `search-gives-a-false-path-beside-a-busy-writer`.
+**Tests.** `search-gives-a-false-path-beside-a-busy-writer`, and `search-shows-a-deleted-file-beside-a-busy-writer` for the leak that goes with it.
 
 **Cost.** One more round of questions after such a wait.
