@@ -54,7 +54,7 @@ impl Table {
         let names =
             names.map(
                 |(name, column)| {
-                    if column.tag_key().is_some() { escape(name, Field::Name) } else { name.into() }
+                    if column.tag_key().is_some() { escape(name, Field::Tag) } else { name.into() }
                 },
             );
         write_csv(out, |csv| csv.write_record(names))
@@ -69,8 +69,8 @@ impl Table {
             rows.try_for_each(|row| {
                 csv.write_record(row.iter().zip(&self.columns).map(|(cell, column)| match cell {
                     Cell::Missing => Default::default(),
-                    Cell::Text(text) if column.tag_key().is_some() => escape(text, Field::Value),
-                    Cell::Text(text) => escape(text, Field::Name),
+                    Cell::Text(text) if column.tag_key().is_some() => escape(text, Field::Tag),
+                    Cell::Text(text) => escape(text, Field::Path),
                     Cell::Number(number) => number.to_string().into_bytes().into(),
                     Cell::Time(time) => IsoTime(*time).to_string().into_bytes().into(),
                 }))

@@ -11,10 +11,9 @@ const BREAKS: &[u8] = b";\t\r\n";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Field {
-    /// A path, or a column's name.
-    Name,
-    /// A tag's value. One that an import would tidy is put between two apostrophes, and is then left alone.
-    Value,
+    Path,
+    /// A tag's key or value. One that an import would tidy is put between two apostrophes, and is then left alone.
+    Tag,
 }
 
 pub fn escape(value: &[u8], field: Field) -> Cow<'_, [u8]> {
@@ -25,11 +24,7 @@ pub fn escape(value: &[u8], field: Field) -> Cow<'_, [u8]> {
     } else {
         value.into()
     };
-    if field == Field::Value && needs_wrapping(&cell) {
-        [b"'", &cell[..], b"'"].concat().into()
-    } else {
-        cell
-    }
+    if field == Field::Tag && needs_wrapping(&cell) { [b"'", &cell[..], b"'"].concat().into() } else { cell }
 }
 
 /// Also says whether the cell began with an escape.
@@ -37,7 +32,7 @@ pub fn unescape(cell: &[u8], field: Field) -> (Cow<'_, [u8]>, bool) {
     if !cell.contains(&b'\'') {
         return (cell.into(), false);
     }
-    let inner = unwrapped(cell).filter(|inner| field == Field::Value && needs_wrapping(inner));
+    let inner = unwrapped(cell).filter(|inner| field == Field::Tag && needs_wrapping(inner));
     let cell = inner.unwrap_or(cell);
     let plain = parts(cell)
         .flat_map(|(part, is_escaped)| part.strip_prefix(b"'").filter(|_| is_escaped).unwrap_or(part));
@@ -89,9 +84,9 @@ mod tests {
         let others = ["", "-5", "-1.5e-3", "+7", "a=b", "'", "'tis", "'-5", "2024-03-01"];
         for (values, front) in [(&formulas[..], "'"), (&others[..], "")] {
             for value in values {
-                let cell = escape(value.as_bytes(), Field::Value);
+                let cell = escape(value.as_bytes(), Field::Tag);
                 assert_eq!(*cell, *format!("{front}{value}").as_bytes());
-                assert_eq!(unescape(&cell, Field::Value).0, value.as_bytes());
+                assert_eq!(unescape(&cell, Field::Tag).0, value.as_bytes());
             }
         }
     }
@@ -99,7 +94,7 @@ mod tests {
     #[test]
     fn no_part_of_any_short_value_is_a_formula_and_each_reads_back() {
         let letters = b"'=-5 ;\r\n";
-        for (length, field) in (0..6).flat_map(|length| [(length, Field::Name), (length, Field::Value)]) {
+        for (length, field) in (0..6).flat_map(|length| [(length, Field::Path), (length, Field::Tag)]) {
             for number in 0..1usize << (3 * length) {
                 let value = Vec::from_iter((0..length).map(|place| letters[(number >> (3 * place)) % 8]));
                 let cell = escape(&value, field);

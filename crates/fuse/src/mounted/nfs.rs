@@ -41,6 +41,8 @@ enum Fate {
     Listed,
     /// It has been found as this link, with this target.
     Link(Ino, Vec<u8>),
+    /// It has been found as a file or a directory, which Ganesha opens after its next lookup.
+    Openable,
     /// It has been found as a special file, whose attributes Ganesha reads without opening it.
     Unopenable,
     /// It stays so if it is made again, or Ganesha would keep the new file under the ghost's type and number.
@@ -103,12 +105,14 @@ impl Fate {
                     .is_none_or(|(ino, _)| ino != *link)
                     .then_some(Substitute::File(ghost_of(*link)));
             }
-            (Self::Gone, ..) | (Self::Listed, None, _) => Self::Gone,
+            (Self::Gone, ..) | (Self::Listed | Self::Openable, None, _) => Self::Gone,
+            (_, Some((_, FileType::Regular | FileType::Directory)), _) => Self::Openable,
+            // Opening a pipe would never return.
+            (Self::Openable, Some(_), _) => Self::Gone,
             (_, Some((link, _)), Some(target)) => Self::Link(link, target),
             (Self::Unopenable, None, _) | (Self::Listed, Some((_, FileType::Symlink)), _) => {
                 return Some(Substitute::Later);
             }
-            (_, Some((_, FileType::Regular | FileType::Directory)), _) => return None,
             _ => Self::Unopenable,
         };
         matches!(self, Self::Gone).then_some(Substitute::File(GHOST))
@@ -137,6 +141,12 @@ impl Mounted {
     pub fn refusal_of_open(&self, error: Error) -> Error {
         let is_unwritable = matches!(error.errno(), libc::EPERM | libc::EROFS | libc::ETXTBSY);
         if self.terms.options.nfs && is_unwritable { Error::Denied } else { error }
+    }
+
+    /// When it is denied a rename, Linux's SMB client deletes the target and tries again. It doesn't after `EROFS`.
+    pub fn refusal_of_rename(&self, error: Error) -> Error {
+        let is_denied = matches!(error.errno(), libc::EPERM | libc::EACCES);
+        if self.terms.options.smb && is_denied { Error::ReadOnlyMount } else { error }
     }
 
     /// After each read of a directory.

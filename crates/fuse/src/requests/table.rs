@@ -262,7 +262,7 @@ impl Filesystem for Requests {
         flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
-        change!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
+        change!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await.map_err(|error| fs.refusal_of_rename(error)),
             |_unanswered| reply.ok());
     }
 

@@ -77,10 +77,10 @@ impl<R: Read> Manifest<R> {
         let mut row = Row { number, ..Row::default() };
         for (place, (column, cell)) in self.columns.iter().zip(record).enumerate() {
             match column {
-                Column::Path => row.path = unescape(cell, Field::Name).0.into(),
+                Column::Path => row.path = unescape(cell, Field::Path).0.into(),
                 Column::Key(key) => {
                     let bad = |why: String| bad(format!("column `{}`: {why}", key.escape_debug()));
-                    let (cell, is_escaped) = unescape(cell, Field::Value);
+                    let (cell, is_escaped) = unescape(cell, Field::Tag);
                     let value = if is_escaped {
                         cell[..].into()
                     } else {
@@ -137,9 +137,9 @@ fn find_header(start: &[u8], separator: u8) -> Option<u64> {
 fn columns(header: &ByteRecord) -> std::result::Result<Vec<Column>, String> {
     let mut columns = Vec::new();
     for cell in header {
-        let cell = unescape(cell, Field::Name).0;
-        let name = text(&cell)?.trim();
-        let column = if is_path(name.as_bytes()) {
+        let (cell, is_exact) = unescape(cell, Field::Tag);
+        let name = if is_exact { text(&cell)? } else { text(&cell)?.trim() };
+        let column = if !is_exact && is_path(name.as_bytes()) {
             Column::Path
         } else if name.is_empty() || ATTRIBUTES.contains(&name) {
             Column::Ignored
