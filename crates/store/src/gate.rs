@@ -368,6 +368,9 @@ impl Gate {
             }
             saved.await?;
         }
+        if must_save && !revoked.is_empty() {
+            self.have_revocations_noted().await;
+        }
         if took_lead {
             self.lead_taken.raise();
         }

@@ -58,6 +58,7 @@ struct Shared {
     /// The process's `--copy`.
     declared_copy: OnceLock<String>,
     listed_stores: OnceLock<Vec<String>>,
+    witness: OnceLock<Witness>,
     failure: OnceLock<io::Error>,
     failed: Signal,
     traffic: Mutex<Traffic>,
@@ -120,6 +121,7 @@ impl Store {
             medium,
             declared_copy: OnceLock::new(),
             listed_stores: OnceLock::new(),
+            witness: OnceLock::new(),
             failure: OnceLock::new(),
             failed: Signal::default(),
             traffic: Mutex::default(),
@@ -178,6 +180,7 @@ impl Store {
 
     /// Has the store's own witness attend, once the disk is a volume's first. It ends only if the store does.
     pub async fn attend(&self, witness: &Witness) -> shoal_disk::Error {
+        self.shared.witness.get_or_init(|| witness.clone());
         self.gate.changed.when(|| self.gate.roll_call().is_some()).await;
         match self.device().open_as_witness().await {
             Ok(disk) => witness.attend_own(&*disk).await,

@@ -31,6 +31,16 @@ impl Gate {
         }
         waited.map_err(|_| Unwelcome::AwaitsRevocations)
     }
+
+    /// Before a revocation is answered, since the disk may be replaced by a backup at any moment afterwards.
+    pub async fn have_revocations_noted(&self) {
+        if let Some((witness, call)) = self.shared.witness.get().zip(self.roll_call())
+            && let Err(error) = witness.note_revocations(call.line()).await
+        {
+            // The disk refuses the keys all the same, and a witness that can't write tries again with each report.
+            tracing::warn!("{error}");
+        }
+    }
 }
 
 /// For a store that is about to serve.

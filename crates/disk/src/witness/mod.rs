@@ -228,6 +228,11 @@ impl Witness {
         Err(self.0.unable("the state directory doesn't answer"))
     }
 
+    /// Notes, durably, all the keys that this process refuses.
+    pub async fn note_revocations(&self, line: Line) -> Result<()> {
+        self.unless_stuck(self.blocking(move |inner| inner.share_revocations(line))).await
+    }
+
     /// Makes the notes durable, if any is new.
     async fn sync(&self) -> Result<()> {
         if self.0.is_dirty.swap(false, SeqCst) {
