@@ -13,29 +13,24 @@ impl Copier<'_> {
     pub fn survey(&self, has_snapshot: bool) -> io::Result<()> {
         let look = |path: Vec<u8>, copy: io::Result<Entry>, is_in_changed_directory: bool| {
             self.count_name()?;
-            let looked = copy.and_then(|copy| {
-                let is_changed = copy.ctime() >= self.marker.verified;
-                if !has_snapshot || self.known.covering(&path).is_some() {
-                    self.judge_by_time(&path, &copy);
-                    return Ok((copy, false));
-                }
-                // A directory's rename leaves the times of all that is in it.
-                let is_suspect = is_changed
-                    || is_in_changed_directory
-                        && self
-                            .original
-                            .find(&path)?
-                            .is_none_or(|original| original.outline() != copy.outline());
-                if is_suspect {
-                    self.compare(&path, &copy)?;
-                }
-                Ok((copy, is_suspect))
-            });
-            if looked.is_err() {
+            let Ok(copy) = copy else {
                 self.note(&path, Reason::Foreign);
+                return Ok(None);
+            };
+            let can_compare =
+                has_snapshot && self.known.covering(&path).is_none() && !self.is_excepted(&path);
+            let is_suspect =
+                can_compare.then(|| self.compare_if_suspect(&path, &copy, is_in_changed_directory));
+            if let Some(Err(_)) = is_suspect {
+                // The original may be what failed. The run compares it with the new snapshot.
+                self.note(&path, Reason::Unfinished);
             }
-            let is_open = |(copy, _): &(Entry, bool)| copy.status.is_dir() && !self.is_excepted(&path);
-            Ok(looked.ok().filter(is_open).map(|(_, is_suspect)| (path, is_suspect)))
+            let is_suspect = is_suspect.and_then(Result::ok).unwrap_or_else(|| {
+                self.judge_by_time(&path, &copy);
+                false
+            });
+            let is_kept = self.found.lock().covering(&path).is_some_and(|reason| reason.keeps());
+            Ok((copy.status.is_dir() && !is_kept).then_some((path, is_suspect)))
         };
         walk(Vec::from_iter(look(b".".into(), self.copy.top(), true)?), |(path, is_suspect)| {
             let Ok((names, dir)) = self.copy.at(path).and_then(|dir| Ok((self.names_in(path, &dir)?, dir)))
@@ -45,6 +40,23 @@ impl Copier<'_> {
             };
             names.par_iter().map(|name| look(join(path, name), dir.child(name), *is_suspect)).collect()
         })
+    }
+
+    /// Says whether it was.
+    fn compare_if_suspect(
+        &self,
+        path: &[u8],
+        copy: &Entry,
+        is_in_changed_directory: bool,
+    ) -> io::Result<bool> {
+        // A directory's rename leaves the times of all that is in it.
+        let is_suspect = copy.ctime() >= self.marker.verified
+            || is_in_changed_directory
+                && self.original.find(path)?.is_none_or(|original| original.outline() != copy.outline());
+        if is_suspect {
+            self.compare(path, copy)?;
+        }
+        Ok(is_suspect)
     }
 
     fn judge_by_time(&self, path: &[u8], copy: &Entry) {
