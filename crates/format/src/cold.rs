@@ -13,13 +13,16 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::VolumeId;
-use crate::codec;
 use crate::inode::Inode;
+use crate::limits::SECTOR;
+use crate::{DiskAddr, Ptr, codec};
 
 /// Its number in an inode's tail.
 pub const FIELD: u8 = 1;
 /// That of the [`Home`], in the root's.
 const HOME_FIELD: u8 = 3;
+/// That of a released file's [`Digest`].
+const DIGEST_FIELD: u8 = 4;
 /// The least that is fetched, and what one transaction stages.
 pub const CHUNK_BYTES: u64 = 1 << 20;
 /// An object is written by one request, so that a crash leaves no unfinished upload to pay for.
@@ -144,6 +147,31 @@ impl Cold {
     }
 }
 
+/// Tells whether two versions of a file have the same contents, wherever those are. It follows from the sectors' checksums,
+/// so no data is read for it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Digest(u64);
+
+impl Digest {
+    /// In any order. Holes are left out.
+    pub fn add_sector(&mut self, volume: VolumeId, number: u64, sector: Ptr) {
+        let of = |sum| xxh3_64_with_seed(&u64::to_le_bytes(sum), number);
+        self.0 ^= of(sector.sum) ^ of(volume.point_to(sector.addr, &[0; SECTOR as usize]).sum);
+    }
+
+    pub fn add_chunk(&mut self, volume: VolumeId, chunk: Chunk, data: &[u8]) {
+        for (number, data) in (chunk.start / SECTOR..).zip(data.chunks(SECTOR as usize)) {
+            let mut sector = [0; SECTOR as usize];
+            sector[..data.len()].copy_from_slice(data);
+            self.add_sector(volume, number, volume.point_to(DiskAddr(0), &sector));
+        }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.0 ^= other.0;
+    }
+}
+
 /// The bucket that has all of a volume's released files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
@@ -181,7 +209,21 @@ impl Inode {
     }
 
     pub fn set_cold(&mut self, cold: Option<Cold>) {
+        if !matches!(cold, Some(Cold::Released { .. })) {
+            self.tail.set(DIGEST_FIELD, None);
+        }
         self.tail.set(FIELD, cold.map(|cold| codec::encode(&cold)).as_deref());
+    }
+
+    /// That of its replica. It is stored mixed with the pack's name, since release 0.2.0 would keep it for the next replica.
+    pub fn replica_digest(&self) -> Option<Digest> {
+        let stored = u64::from_le_bytes(self.tail.get(DIGEST_FIELD)?.try_into().ok()?);
+        Some(Digest(stored ^ self.cold()?.replica()?.pack.random as u64))
+    }
+
+    pub fn set_released(&mut self, replica: Replica, Digest(digest): Digest) {
+        self.set_cold(Some(Cold::Released { replica, offline: 0..replica.len, is_untouched: true }));
+        self.tail.set(DIGEST_FIELD, Some(&(digest ^ replica.pack.random as u64).to_le_bytes()));
     }
 
     pub fn is_offline(&self) -> bool {

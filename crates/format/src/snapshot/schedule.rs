@@ -109,4 +109,15 @@ mod tests {
             assert!(Schedule::try_from(bad.to_owned()).is_err(), "{bad}");
         }
     }
+
+    #[test]
+    fn a_new_leader_never_names_a_snapshot_by_the_second_of_one_that_may_have_been_deleted() {
+        let list = Snapshots { last_id: crate::SnapshotId(1), ..Snapshots::default() };
+        for (series, millis) in [("1s:3", 0), ("1s:3", 999), ("hourly:3", 400)] {
+            let (series, now) = (Series::parse(series).unwrap(), Timestamp(millis * 1_000_000));
+            let later = Timestamp(now.0 + series.first_delay(now, &list).as_nanos() as i128);
+            assert!(series.first_name_at(later, &list) > series.name_for(now));
+            assert_eq!(series.first_delay(now, &Snapshots::default()), Duration::ZERO);
+        }
+    }
 }

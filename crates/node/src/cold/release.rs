@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_env::Signal;
 use shoal_format::block::VolumeId;
-use shoal_format::cold::{Chunk, Cold, Home, OBJECT_BYTES, Pack, Replica};
+use shoal_format::cold::{Chunk, Cold, Digest, Home, OBJECT_BYTES, Pack, Replica};
 use shoal_format::inode::FileType;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
@@ -38,6 +38,8 @@ const SPARSEST: u64 = 16;
 type Members = Vec<(Ino, Replica)>;
 /// Those that have dropped out, and why.
 type Failures = Mutex<BTreeMap<Ino, Error>>;
+/// Of as much of each as has been read.
+type Digests = Mutex<BTreeMap<Ino, Digest>>;
 
 fn changed() -> Error {
     Error::Cold("it changed while it was being copied".into())
@@ -215,7 +217,7 @@ impl Release<'_> {
     }
 
     async fn release_pack(&self, members: Members) -> Result<Moved> {
-        let failures = &Failures::default();
+        let (failures, digests) = (&Failures::default(), &Digests::default());
         let mark = |(ino, replica)| async move {
             if let Err(why) = self.mark(ino, replica).await {
                 failures.lock().insert(ino, why);
@@ -226,13 +228,15 @@ impl Release<'_> {
         self.node.core.sync().await?;
 
         let objects = stream::iter(0..members[0].1.len.div_ceil(OBJECT_BYTES)).map(Ok);
-        let copied =
-            &objects.try_for_each_concurrent(OBJECTS_AT_ONCE, |n| self.upload(&members, n, failures)).await;
+        let copied = &objects
+            .try_for_each_concurrent(OBJECTS_AT_ONCE, |n| self.upload(&members, n, failures, digests))
+            .await;
 
         let finish = |(ino, replica)| async move {
             let failure = failures.lock().remove(&ino);
-            let outcome =
-                self.finish_release(ino, replica, failure.clone().map_or(copied.clone(), Err)).await;
+            let digest = digests.lock().remove(&ino).unwrap_or_default();
+            let copied = failure.clone().map_or(copied.clone(), Err).map(|()| digest);
+            let outcome = self.finish_release(ino, replica, copied).await;
             (ino, outcome.map_err(|why| failure.filter(|_| why == changed()).unwrap_or(why)))
         };
         let (mut moved, mut outcomes) =
@@ -293,7 +297,13 @@ impl Release<'_> {
     }
 
     /// Writes one object of a pack, and verifies it.
-    async fn upload(&self, members: &Members, number: u64, failures: &Failures) -> Result<()> {
+    async fn upload(
+        &self,
+        members: &Members,
+        number: u64,
+        failures: &Failures,
+        digests: &Digests,
+    ) -> Result<()> {
         let tier = self.node.core.tier()?;
         let _turn = tier.uploads.acquire().await;
         if failures.lock().len() == members.len() {
@@ -302,7 +312,8 @@ impl Release<'_> {
         let bytes = number * OBJECT_BYTES..(number + 1) * OBJECT_BYTES;
         let chunks =
             members.iter().flat_map(|&(ino, replica)| replica.chunks(bytes.clone()).map(move |it| (ino, it)));
-        let reads = stream::iter(Vec::from_iter(chunks)).map(|(ino, chunk)| self.seal(ino, chunk, failures));
+        let reads =
+            stream::iter(Vec::from_iter(chunks)).map(|(ino, chunk)| self.seal(ino, chunk, failures, digests));
         let object = Bytes::from(reads.buffered(FILES_AT_ONCE).collect::<Vec<_>>().await.concat());
         let name = members[0].1.pack.object(tier.volume, number);
         tier.bucket.put(name.clone(), object.clone()).await.map_err(Error::Cold)?;
@@ -319,7 +330,7 @@ impl Release<'_> {
     }
 
     /// A chunk as it is stored. If its file has dropped out, it only keeps the others in their places.
-    async fn seal(&self, ino: Ino, chunk: Chunk, failures: &Failures) -> Vec<u8> {
+    async fn seal(&self, ino: Ino, chunk: Chunk, failures: &Failures, digests: &Digests) -> Vec<u8> {
         let (start, len) = (chunk.bytes().start, (chunk.bytes().end - chunk.bytes().start) as usize);
         let read = self.node.read_parts(ino, start, len, Reader::Program).await;
         let mut stored = Vec::with_capacity(len + size_of::<u64>());
@@ -328,12 +339,15 @@ impl Release<'_> {
             failures.lock().entry(ino).or_insert(read.err().unwrap_or_else(changed));
             stored.resize(len, 0);
         }
-        stored.extend(chunk.checksum(self.node.core.volume.id(), &stored));
+        let (volume, mut digest) = (self.node.core.volume.id(), Digest::default());
+        digest.add_chunk(volume, chunk, &stored);
+        digests.lock().entry(ino).or_default().add(digest);
+        stored.extend(chunk.checksum(volume, &stored));
         stored
     }
 
     /// Releases the file if it was `copied` and hasn't changed, and otherwise takes its mark off.
-    async fn finish_release(&self, ino: Ino, replica: Replica, copied: Result<()>) -> Result<u64> {
+    async fn finish_release(&self, ino: Ino, replica: Replica, copied: Result<Digest>) -> Result<u64> {
         let release = |txn: &mut Txn, file: &mut File, proved: &Result<Home>| {
             if file.cold() != Some(Cold::Copying(replica)) {
                 return Ok(Err(changed()));
@@ -346,8 +360,10 @@ impl Release<'_> {
                 }
                 _ => proved.clone().map(drop),
             };
-            let released = Cold::Released { replica, offline: 0..replica.len, is_untouched: true };
-            file.set_cold(verdict.is_ok().then_some(released));
+            match (&verdict, &copied) {
+                (Ok(()), Ok(digest)) => file.set_released(replica, *digest),
+                _ => file.set_cold(None),
+            }
             file.store(txn).map(|()| verdict)
         };
         loop {

@@ -58,6 +58,10 @@ struct Delta {
     /// `None` if it is the same on both sides.
     inodes: Option<[Option<Bytes>; 2]>,
     first_span: Option<u64>,
+    /// Some span has the same bytes in other sectors. They were written again, or their disk was being emptied.
+    has_copied_span: bool,
+    /// Its data has gone to the bucket or come back, and is known to be the same.
+    has_same_digest: bool,
     has_xattrs: bool,
     has_stamps: bool,
 }
@@ -178,11 +182,11 @@ impl Round {
             && let Some(differences) = self.differences.try_next().await?
         {
             for Difference { key, values } in differences {
-                // Its disk was being emptied.
                 if let (Kind::Span, [Some(old), Some(new)]) = (key.kind, &values)
-                    && self.waiting.back().is_none_or(|last| last.ino != key.ino)
                     && Span::decode(old)?.has_contents_of(&Span::decode(new)?)
                 {
+                    let delta = self.waiting.back_mut().filter(|last| last.ino == key.ino);
+                    delta.into_iter().for_each(|delta| delta.has_copied_span = true);
                     continue;
                 }
                 if self.waiting.back().is_none_or(|last| last.ino != key.ino) {
@@ -253,6 +257,11 @@ impl Round {
                 }
             }
             try_join_all(judging).await?;
+        }
+        for some in files.chunks_mut(FILES_AT_ONCE) {
+            let comparing =
+                some.iter_mut().map(|(delta, versions)| delta.compare_digests(&self.sides, versions));
+            try_join_all(Vec::from_iter(comparing)).await?;
         }
         let named = files.iter().filter(|(_, [_, new])| !new.links.is_empty());
         let covered = viewer.covered_among(&Vec::from_iter(named.map(|(delta, _)| delta.ino))).await?;
@@ -339,6 +348,26 @@ impl Round {
 }
 
 impl Delta {
+    fn has_other_data(&self, old: &Inode, new: &Inode) -> bool {
+        // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
+        self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES))
+            || old.cold().and_then(Cold::offline) != new.cold().and_then(Cold::offline)
+    }
+
+    /// For a file that was released or staged, and whose `ctime` has moved. That may be by a tag, or by a write whose `mtime` was set back.
+    async fn compare_digests(&mut self, sides: &[Side; 2], [was, is]: &[Version; 2]) -> Result<()> {
+        if let Some((old, new)) = was.inode.as_ref().zip(is.inode.as_ref()).filter(|_| !is.links.is_empty())
+            && (old.size, old.mtime) == (new.size, new.mtime)
+            && old.ctime != new.ctime
+            && old.cold().or(new.cold()).is_some()
+            && self.has_other_data(old, new)
+        {
+            let (old, new) = try_join(sides[0].digest(self.ino, old), sides[1].digest(self.ino, new)).await?;
+            self.has_same_digest = old.is_some() && old == new;
+        }
+        Ok(())
+    }
+
     /// `None` if no more than its names have changed, and else whether its contents have.
     fn modification(
         &self,
@@ -348,11 +377,10 @@ impl Delta {
     ) -> Option<bool> {
         // An upgrade cuts long attributes and contents, and unlike any program it leaves `ctime` alone.
         let may_be_cut = has_long_items && old.ctime == new.ctime;
-        // Spans past the end are those of an earlier truncation, which are deleted a few at a time.
-        let is_elsewhere = self.first_span.is_some_and(|index| index < new.size.div_ceil(SPAN_BYTES))
-            || old.cold().and_then(Cold::offline) != new.cold().and_then(Cold::offline);
+        let is_elsewhere = self.has_other_data(old, new) || self.has_copied_span && old.mtime != new.mtime;
         // Releasing and staging move the data, and unlike any write they leave `ctime` alone.
-        let is_only_moved = old.ctime == new.ctime && old.cold().or(new.cold()).is_some();
+        let is_only_moved =
+            old.ctime == new.ctime && old.cold().or(new.cold()).is_some() || self.has_same_digest;
         let contents = (old.size, &old.inline) != (new.size, &new.inline) || is_elsewhere && !is_only_moved;
         let contents = contents && !(may_be_cut && old.has_long_contents() != new.has_long_contents());
         let has_new_xattrs = self.has_xattrs

@@ -8,12 +8,13 @@ use roaring::RoaringTreemap;
 use shoal_disk::Volume;
 use shoal_disk::recover::read_image;
 use shoal_format::catalog::Catalog;
+use shoal_format::cold::{Cold, Digest};
 use shoal_format::features::SHORT_ITEMS;
 use shoal_format::filter::Stat;
 use shoal_format::inode::{ACCESS_ACL, FileType, Inode};
-use shoal_format::item::{Entry, Stamp};
+use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::key::range;
-use shoal_format::limits::MAX_SEARCH_DEPTH;
+use shoal_format::limits::{MAX_SEARCH_DEPTH, SECTOR, SPAN_SECTORS};
 use shoal_format::pieces::{self, PIECE_BYTES};
 use shoal_format::snapshot::{Problem, Snapshot};
 use shoal_format::tag::XATTR_PREFIX;
@@ -194,6 +195,24 @@ impl Side {
         }
         let acl = self.xattr(ino, inode, ACCESS_ACL).await?;
         Ok(rights.iter().all(|right| caller.may(*right, inode, acl.as_deref())))
+    }
+
+    /// `None` if it can't be told without the bucket.
+    pub async fn digest(&self, ino: Ino, inode: &Inode) -> Result<Option<Digest>> {
+        if let Some(Cold::Released { is_untouched, .. }) = inode.cold() {
+            return Ok(inode.replica_digest().filter(|_| is_untouched));
+        }
+        let (mut digest, mut keys) = (Digest::default(), range::kind(ino, Kind::Span));
+        while !keys.is_empty() {
+            for (key, span) in Box::pin(self.scan_front(&mut keys)).await? {
+                let numbers = key.as_span()?.saturating_mul(SPAN_SECTORS)..inode.size.div_ceil(SECTOR);
+                for (number, sector) in numbers.zip(Span::decode(&span)?.0) {
+                    sector.inspect(|sector| digest.add_sector(self.volume.id(), number, *sector));
+                }
+            }
+            shoal_env::yield_now().await;
+        }
+        Ok(Some(digest))
     }
 
     /// All of a file's names, sorted.
