@@ -177,6 +177,7 @@ pub async fn check_snapshot(
 /// The volume's own state, or a snapshot's image.
 async fn check_state(subject: Arc<Subject>, mut problems: Problems) -> Result<Report> {
     let (catalog, snapshots) = (&subject.state.catalog, subject.state.snapshots());
+    problems.excuses_leaks = snapshots.unlisted.is_some();
     let first = subject.pass(Balance::sums(&catalog.ledgers)).await?;
     problems.absorb(first.problems);
     state::compare(&subject.state, &first.totals, &mut problems);

@@ -112,15 +112,26 @@ pub struct Problems {
     listed: BTreeMap<Damage, Vec<String>>,
     unlisted: u64,
     affected: BTreeSet<Affected>,
+    /// The volume has dropped a snapshot's list of its space, which is then nobody's until that snapshot is deleted.
+    pub excuses_leaks: bool,
 }
 
 impl Problems {
     /// At least one of each kind is kept, or a damaged volume would pass for clean.
     pub fn new(most: usize) -> Self {
-        Self { most: most.max(1), listed: BTreeMap::new(), unlisted: 0, affected: BTreeSet::new() }
+        Self {
+            most: most.max(1),
+            listed: BTreeMap::new(),
+            unlisted: 0,
+            affected: BTreeSet::new(),
+            excuses_leaks: false,
+        }
     }
 
     pub fn add(&mut self, kind: Damage, what: impl fmt::Display) {
+        if kind == Damage::Leaked && self.excuses_leaks {
+            return;
+        }
         match self.listed.entry(kind).or_default() {
             listed if listed.len() < self.most => listed.push(what.to_string()),
             _ => self.unlisted += 1,

@@ -230,6 +230,7 @@ impl Leader {
             backlog: backlog.clone(),
             merger: merger.clone(),
             compactor: compactor.clone(),
+            allocator: allocator.clone(),
             damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone(), damaged)),
             progress: Default::default(),
         });

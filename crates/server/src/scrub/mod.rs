@@ -25,6 +25,7 @@ use crate::compact::Compactor;
 use crate::damaged_data::DamagedData;
 use crate::journal::Journal;
 use crate::merge::Merger;
+use crate::space::Allocator;
 use crate::view;
 
 /// A new leader repeats the work of at most so many heartbeats.
@@ -37,6 +38,7 @@ pub struct Scrubber {
     pub published: view::Reader,
     pub journal: Arc<Journal>,
     pub backlog: Arc<Backlog>,
+    pub allocator: Arc<Allocator>,
     pub merger: Arc<Merger>,
     pub compactor: Arc<Compactor>,
     pub damaged_data: Arc<DamagedData>,

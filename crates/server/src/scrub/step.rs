@@ -16,6 +16,7 @@ use shoal_tree::{Stretch, read_stretch};
 use super::Scrubber;
 use crate::compact;
 use crate::pace::keep_to;
+use crate::space::{is_damaged, most_at_once};
 
 /// What one step takes at most.
 const LEAVES: usize = 64;
@@ -54,9 +55,24 @@ impl<'a> Reader<'a> {
             Cursor::Items(from) if from.ino < pass.next_ino => {
                 Cursor::Items(self.read_items(pass, from).await?)
             }
-            Cursor::Items(_) => return Ok(false),
+            Cursor::Items(_) => return self.read_held_trees().await.map(|()| false),
         };
         Ok(true)
+    }
+
+    /// Nothing else reads an old snapshot's until that is deleted, and the checker would report it for as long.
+    async fn read_held_trees(&self) -> Result<()> {
+        let Scrubber { env, settings, published, allocator, .. } = self.scrubber;
+        let all = || published.read().state.snapshots().all.into_iter().map(|it| (it.id, it.held));
+        for (id, tree) in Vec::from_iter(all()) {
+            if is_damaged(&self.volume, tree, most_at_once(allocator)).await? {
+                while all().any(|now| now == (id, tree)) {
+                    allocator.report_unreadable(id, tree);
+                    env.sleep(settings.heartbeat).await;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Counts what has been read, and pauses for as long as that calls for.

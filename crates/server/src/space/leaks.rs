@@ -16,7 +16,7 @@ use super::rebuild::{claims, gaps};
 use crate::view;
 
 /// One bad read isn't enough.
-async fn is_damaged(volume: &Volume, tree: HeldTree, most: usize) -> Result<bool> {
+pub async fn is_damaged(volume: &Volume, tree: HeldTree, most: usize) -> Result<bool> {
     for _ in 0..READS {
         match claims_of_tree(volume, tree, most).await {
             Err(why) if is_damage(&why) => {}

@@ -49,7 +49,7 @@ pub use self::free_tree::{Settler, most_at_once, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::hosts::{measure_hosts, watch_hosts};
 pub use self::keeper::keep_snapshots;
-pub use self::leaks::free_leaks;
+pub use self::leaks::{free_leaks, is_damaged};
 pub use self::pool::{Need, Pool, Resort};
 pub use self::relocate::{Pages, relocate};
 use self::uptime::Uptime;

@@ -268,6 +268,11 @@ async fn lose_and_repair(cluster: &Arc<Cluster>, seed: u64) -> BTreeSet<Finding>
             || above.any(|dir| is_listed(dir, &[Fate::Lost, Fate::Moved, Fate::Incomplete]));
         assert!(after.get(path) == Some(it) || is_told, "nothing was said of {path}");
     }
+    for it in listed.iter().filter(|it| it.fate == Fate::Moved) {
+        let path = format!("/{}/{}", it.found_in.0.as_ref().unwrap(), it.found_as.as_ref().unwrap());
+        let now = after.iter().find(|(_, seen)| seen.ino == it.ino).map(|(path, _)| path);
+        assert!(now == Some(&path), "under seed {seed}, {it}, but it is at {now:?}");
+    }
     let searching = on(&client, async |node| {
         let (mut search, mut found) = (node.search(Query::tags(vec![tag("a=x")])), Vec::new());
         while let Some(hits) = search.next().await.unwrap() {

@@ -258,6 +258,24 @@ fn the_space_of_a_damaged_held_tree_is_kept_while_a_snapshot_uses_it_and_then_co
     });
 }
 
+#[test]
+fn a_scrub_drops_a_damaged_held_tree_and_the_check_is_then_clean() {
+    play(0..2, with_free_tree(), async |cluster, [node]| {
+        large_file(&node, "file", 8).await;
+        let name = node.create_snapshot().await.unwrap();
+        remove(&node, "file").await;
+        assert_eq!(mebibytes(&node).await, (8, vec![8]));
+        spoil(cluster, state(cluster).await.snapshots().all[0].held.root.unwrap());
+        cluster.world.sleep(60 * SECOND).await;
+        assert_eq!(cluster.world.count(Mark::HeldTreeDropped), 0);
+        cluster.order(shoal_format::wire::Order::Scrub).await.unwrap();
+        cluster.world.sleep(60 * SECOND).await;
+        assert_eq!(cluster.world.count(Mark::HeldTreeDropped), 1);
+        churn(&node).await;
+        node.read_snapshot(cluster, &name, 1).await.unwrap();
+    });
+}
+
 /// No audit can pass on such a volume.
 #[test]
 fn a_file_that_was_given_up_stays_in_an_earlier_snapshot_though_the_free_tree_is_rebuilt() {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use shoal_disk::{BlockWriter, Error, Packing, Result};
 use shoal_env::{Instant, Mark};
 use shoal_format::record::{Record, Turnover};
-use shoal_format::snapshot::{Snapshot, Snapshots, Step};
+use shoal_format::snapshot::{HeldTree, Snapshot, Snapshots, Step};
 use shoal_format::{ExtentSet, SnapshotId};
 use tracing::{debug, error};
 
@@ -27,7 +27,7 @@ pub use self::held::claims_of_tree;
 use self::making::Order;
 use self::map::Map;
 use super::free_tree::most_at_once;
-use super::{Loan, Need, Settler};
+use super::{Allocator, Loan, Need, Settler};
 
 /// Less isn't worth rewriting a held tree for. It rests until there is more.
 const LEAST_TO_HOLD: u64 = 64 << 10;
@@ -52,6 +52,8 @@ pub struct Inbox {
     pub relisted: Option<SnapshotId>,
     /// A repair has failed to read the free tree, so it is to be read through at once.
     pub is_free_tree_in_doubt: bool,
+    /// A held tree that the scrub has failed to read. It is dropped if its snapshot still has it.
+    unreadable: Option<(SnapshotId, HeldTree)>,
 }
 
 struct Keeper {
@@ -97,6 +99,15 @@ impl Settler {
     }
 }
 
+impl Allocator {
+    /// Has the keeper drop this tree, unless it has been replaced: its pages may then only have been reused.
+    pub fn report_unreadable(&self, id: SnapshotId, tree: HeldTree) {
+        let inbox = &mut self.state.lock().keeper;
+        (inbox.unreadable, inbox.has_news) = (Some((id, tree)), true);
+        self.keeper_wanted.raise();
+    }
+}
+
 pub async fn keep_snapshots(tools: Settler) -> Result<()> {
     let (env, allocator, pause) = (tools.env.clone(), tools.allocator.clone(), tools.settings.heartbeat);
     let mut keeper =
@@ -107,6 +118,12 @@ pub async fn keep_snapshots(tools: Settler) -> Result<()> {
             keeper.obey(order).await?;
         }
         allocator.state.lock().keeper.has_news = false;
+        let unreadable = allocator.state.lock().keeper.unreadable.take();
+        if let Some(snapshot) =
+            keeper.tools.snapshots().all.iter().find(|it| Some((it.id, it.held)) == unreadable)
+        {
+            keeper.drop_held_tree(snapshot, "the scrub can't read it").await?;
+        }
         keeper.sort(None).await?;
         let is_due = |keeper: &Keeper| keeper.to_hold.1.bytes() >= LEAST_TO_HOLD;
         // The budget takes resting space for free, so that mustn't be much for long.
@@ -268,14 +285,19 @@ impl Keeper {
     {
         let edit = self.tools.insist(read).await?;
         if let Err(why) = &edit {
-            error!(
-                "the list of what snapshot {:?} holds is damaged: {why}; that space comes back once it and all earlier ones are deleted",
-                snapshot.name
-            );
-            self.tools.allocator.journal.append(Record::Snapshots(Step::Unlisted(snapshot.id))).await?;
-            self.tools.env.mark(Mark::HeldTreeDropped);
+            self.drop_held_tree(snapshot, &why.to_string()).await?;
         }
         edit
+    }
+
+    async fn drop_held_tree(&self, snapshot: &Snapshot, why: &str) -> Result<()> {
+        error!(
+            "the list of what snapshot {:?} holds is damaged: {why}; that space comes back once it and all earlier ones are deleted",
+            snapshot.name
+        );
+        self.tools.allocator.journal.append(Record::Snapshots(Step::Unlisted(snapshot.id))).await?;
+        self.tools.env.mark(Mark::HeldTreeDropped);
+        Ok(())
     }
 
     async fn publish(
