@@ -47,7 +47,8 @@ pub struct Mount {
     ///
     /// That is so for an ordinary user's mount, without loop devices, and before Linux 6.18. Such a mount otherwise
     /// commits each change before it answers, which is slow, and `shoal run` doesn't speed it up. Give this only if
-    /// all its programs save by `fsync`, `fdatasync` or `O_SYNC`. Any other mount ignores it.
+    /// all its programs save by `fsync`, `fdatasync` or `O_SYNC`. Any other mount heeds it only while it has a copy, as in a
+    /// container, where `umount` isn't passed on.
     #[arg(long)]
     only_fsync_saves: bool,
     /// Make the mount that Ganesha exports, which is for no other program

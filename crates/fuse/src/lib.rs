@@ -18,6 +18,7 @@ mod claims;
 mod clearers;
 mod control;
 mod convert;
+mod copies;
 mod credentials;
 mod droppers;
 mod endless;

@@ -34,6 +34,7 @@ pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::budget::Budgets;
 use crate::clearers::Clearers;
 use crate::control::Seats;
+use crate::copies::Copies;
 use crate::droppers::Droppers;
 use crate::gates::Gates;
 use crate::held::Held;
@@ -100,6 +101,7 @@ pub struct Mounted {
     watching_lease: futures::lock::Mutex<()>,
     measuring: futures::lock::Mutex<()>,
     clearers: Arc<Clearers>,
+    copies: Arc<Copies>,
     unguarded: Unguarded,
 }
 
@@ -156,6 +158,7 @@ impl Mounted {
             watching_lease: Default::default(),
             measuring,
             clearers: Arc::default(),
+            copies: Copies::new(),
             unguarded: Unguarded::default(),
         }
     }
@@ -163,8 +166,16 @@ impl Mounted {
     /// After a change, and before its answer.
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
         let is_due = self.terms.commits_each_change()
-            || self.revoker.entrance.side_door.get().is_some_and(|door| door.is_open());
+            || self.revoker.entrance.side_door.get().is_some_and(|door| door.is_open())
+            || self.is_umount_unheard().await;
         if is_due { Box::pin(self.node.commit_now()).await } else { Ok(()) }
+    }
+
+    async fn is_umount_unheard(&self) -> bool {
+        match self.device().filter(|_| !self.terms.options.only_fsync_saves) {
+            Some(device) => self.copies.may_exist(self.node.env(), device).await,
+            None => false,
+        }
     }
 
     pub fn share(self) -> Arc<Self> {

@@ -242,7 +242,7 @@ impl Mounted {
     ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
-        self.rings.check_probe(asker, dir, name, &new)?;
+        self.rings.check_probe(asker, dir, name, &new, self.is_umount_unheard()).await?;
         let maker = self.maker(asker, dir, &new).await;
         let made = self.node.create_as(&maker, dir, name, new).await;
         // The kernel's second try is its last. If it has the present mode as its lock is seen, that begins with no doubt.

@@ -146,9 +146,19 @@ impl Rings {
         self.programs.lock().iter().for_each(|program| program.dismiss());
     }
 
-    /// Comes before anything is made. It fails for a probe, whose program then has its permit.
-    pub fn check_probe(&self, asker: Asker, dir: Ino, name: &[u8], new: &New) -> Result<(), Error> {
+    /// Comes before anything is made. It fails for a probe, whose program then has its permit, unless the mount `commits_each_change`.
+    pub async fn check_probe(
+        &self,
+        asker: Asker,
+        dir: Ino,
+        name: &[u8],
+        new: &New<'_>,
+        commits_each_change: impl Future<Output = bool>,
+    ) -> Result<(), Error> {
         let Some(serial) = serial_of_probe(name) else { return Ok(()) };
+        if commits_each_change.await {
+            return Err(Error::NameTooLong);
+        }
         let program = self.programs.lock().iter().find(|it| it.user == new.owner && it.is(asker)).cloned();
         // In a user namespace even root can't give a file to just anybody, so it is lent only what any user is.
         let maker =
