@@ -22,10 +22,14 @@ const FATAL: [i32; 7] =
 
 /// Drops `request` if its caller is killed. A [chore](crate::chores) gets the same error if a silent node is in its way.
 pub async fn unless_killed<T>(env: &Env, thread: u32, request: impl Future<Output = Result<T>>) -> Result<T> {
+    let request = pin!(request);
+    unless_dead(env, thread, crate::chores::sparing(env, thread, request)).await
+}
+
+/// The same, for a wait that no other node can be in the way of.
+pub async fn unless_dead<T>(env: &Env, thread: u32, request: impl Future<Output = Result<T>>) -> Result<T> {
     // Most never wait, and so start no timer.
     let death = async { Box::pin(death_of(env, thread)).await };
-    let request = pin!(request);
-    let request = crate::chores::sparing(env, thread, request);
     select(pin!(request), pin!(death.map(|()| Err(Error::Interrupted)))).await.factor_first().0
 }
 

@@ -234,6 +234,11 @@ impl Locks {
         self.waits.lock().remove(&request);
     }
 
+    pub fn may_be_held_by(&self, process: LockOwner) -> bool {
+        let process = self.owner(process);
+        self.handles.lock().contains_key(&process)
+    }
+
     pub async fn flush(&self, node: &Node, process: LockOwner) -> Result<()> {
         let process = self.owner(process);
         self.handles.lock().remove(&process);

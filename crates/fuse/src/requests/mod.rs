@@ -15,6 +15,7 @@ use std::task::{Context, Waker};
 
 use fuser::FileHandle;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use shoal_env::Lane;
 use shoal_format::Ino;
 use tracing::{debug, warn};
@@ -22,6 +23,7 @@ use tracing::{debug, warn};
 pub use self::hidden::HiddenRequests;
 pub use self::parked::park;
 pub use self::terms::{Terms, largest_read, negotiate};
+use crate::killed::unless_dead;
 use crate::mounted::Mounted;
 use crate::pages::hidden::Hidden;
 use crate::pages::pinned::Pins;
@@ -38,11 +40,17 @@ pub struct Requests {
     goes_ahead: bool,
     /// It has come by the hidden mount.
     is_hidden: bool,
+    /// The thread whose death ends that wait, or 0.
+    caller: u32,
 }
 
 impl Requests {
     pub fn new(mounted: Mounted) -> Self {
-        Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false, is_hidden: false }
+        Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false, is_hidden: false, caller: 0 }
+    }
+
+    pub fn for_caller(&self, caller: u32) -> Self {
+        Self { caller, ..self.clone() }
     }
 
     pub fn mounted(&self) -> &Arc<Mounted> {
@@ -103,11 +111,23 @@ impl Requests {
         Self { goes_ahead, ..self }
     }
 
+    /// Resolves once the write-backs that are held by now have been made. A request that fails here has not begun.
+    fn turn(&self) -> impl Future<Output = shoal_node::Result<()>> + Send + use<> {
+        let waiting = self.mounted.held.last().filter(|_| !self.goes_ahead).map(|held| {
+            let (env, caller) = (self.mounted.node.env().clone(), self.caller);
+            async move { unless_dead(&env, caller, held.map(|_| Ok(()))).await }.boxed()
+        });
+        OptionFuture::from(waiting).map(|waited| waited.unwrap_or(Ok(())))
+    }
+
+    /// For a request that must be seen to, whatever becomes of its caller.
     fn run(&self, request: impl Future<Output = ()> + Send + 'static) {
+        self.start(self.for_caller(0).turn().then(|_| request));
+    }
+
+    /// For one that awaits its [`Requests::turn`] itself.
+    fn start(&self, request: impl Future<Output = ()> + Send + 'static) {
         let mut request = request.boxed();
-        if let Some(held) = self.mounted.held.last().filter(|_| !self.goes_ahead) {
-            request = held.then(|_| request).boxed();
-        }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
             parked::park(request, move |request| env.spawn(lane, request));
@@ -121,9 +141,9 @@ impl Requests {
 /// on a path names its `Asker`, whom the kernel will have try again if the file turns out to be stale.
 macro_rules! answer {
     ($requests:ident, $reply:ident, $($asker:ident,)? |$fs:ident| $call:expr, |$ok:pat_param| $send:expr) => {{
-        let $fs = $requests.mounted.clone();
-        $requests.run(async move {
-            let outcome: shoal_node::Result<_> = async { $call }.await;
+        let ($fs, turn) = ($requests.mounted.clone(), $requests.turn());
+        $requests.start(async move {
+            let outcome: shoal_node::Result<_> = async { turn.await?; $call }.await;
             $(if outcome.as_ref().is_err_and(|error| crate::convert::errno(error) == fuser::Errno::ESTALE) {
                 $fs.retries.expect($asker.thread, $fs.node.env().now());
             })?

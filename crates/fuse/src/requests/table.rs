@@ -96,7 +96,11 @@ impl Filesystem for Requests {
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let (fs, since) = (self.mounted.clone(), self.mounted.previous_request(asker));
-        self.run(async move {
+        let turn = self.turn();
+        self.start(async move {
+            if let Err(error) = turn.await {
+                return reply.error(convert::errno(&error));
+            }
             let _inside = fs.gates.begin_lookup(dir, &name);
             let finding = unless_killed(fs.node.env(), asker.thread, fs.lookup(asker, dir, &name));
             let found = unless_given_up(asker.thread, finding).await;
@@ -290,7 +294,9 @@ impl Filesystem for Requests {
             return reply.ok();
         }
         let process = locks::fcntl_owner(file, process);
-        change!(self, reply, |fs| {
+        // A killed program can't end before this. Only an unlock must wait for other files' write-backs.
+        let requests = self.for_caller(0).ahead_if(!self.mounted.locks.may_be_held_by(process));
+        change!(requests, reply, |fs| {
             let collected = fs.collect_for_close(ino(file)).await;
             fs.locks.flush(&fs.node, process).await.and(collected)
         }, |()| reply.ok());

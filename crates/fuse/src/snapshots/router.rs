@@ -82,7 +82,7 @@ use answer;
 macro_rules! route {
     ($self:ident, $request:ident; $($name:ident($($argument:ident: $type:ty),*) [$($inode:ident),*] => $ours:expr;)*) => {$(
         fn $name(&$self, $request: &Request, $($argument: $type),*) {
-            if false $(|| is_ours($inode))* { $ours } else { $self.live.$name($request, $($argument),*) }
+            if false $(|| is_ours($inode))* { $ours } else { $self.live.for_caller($request.pid()).$name($request, $($argument),*) }
         }
     )*};
 }
