@@ -11,7 +11,4 @@ Entries [69](69-where-it-ends.md#the-platforms) and [114](114-the-end-of-the-lis
 | K4 | `append-position` | The position after an append lacks other nodes' appends | The reply to a write has no offset |
 | K5 | `unheard-umount` | `umount` of a mount that has a copy returns without saving | It sends no request. A local file system doesn't sync then either |
 
-## What committing each change would do for K5
-
-It hasn't been built. Nothing announces a new mount namespace, so a node would have to search `/proc` for copies now and then. That misses a change from just before the copy was made, as in the trial, and stores to mappings, and calls in rings.
-And each change on a mount that is bound into a container would take as long as an `fsync`.
+K5 has since been [narrowed](bugs/K5-umount-beside-a-copy.md).

@@ -1,4 +1,4 @@
-//! Finds out whether the mount has a *copy*: a bind mount, or one in another mount namespace that `umount` wouldn't take along.
+//! Finds out whether the mount has a *copy*: a bind mount at another place, in any mount namespace.
 //!
 //! The kernel syncs only when the last is unmounted, and tells us nothing of the others. So while there is a copy, each change is
 //! committed before its answer. Our own table of mounts announces its changes. Nothing announces a new namespace, so the
@@ -81,17 +81,14 @@ impl Copies {
     }
 }
 
-/// Mounts that propagate to one another, and have the same place in their namespaces, are unmounted together.
+/// A new namespace inherits every mount at its place. That doesn't count, or any sandboxed program would slow the mount down.
 fn search((major, minor): (u32, u32)) -> bool {
-    let (device, mut namespaces, mut found) = (format!("{major}:{minor}"), BTreeSet::new(), Vec::new());
+    let (device, mut namespaces, mut places) = (format!("{major}:{minor}"), BTreeSet::new(), BTreeSet::new());
     for process in entrance::processes() {
         if std::fs::read_link(format!("/proc/{process}/ns/mnt")).is_ok_and(|it| namespaces.insert(it)) {
             let table = mount_table::read(process).into_iter().flatten();
-            found.extend(table.filter(|mount| mount.device == device.as_bytes()).take(2));
+            places.extend(table.filter(|mount| mount.device == device.as_bytes()).take(2).map(|it| it.at));
         }
     }
-    let Some((first, others)) = found.split_first() else { return false };
-    others
-        .iter()
-        .any(|other| other.at != first.at || !other.groups.iter().any(|it| first.groups.contains(it)))
+    places.len() > 1
 }

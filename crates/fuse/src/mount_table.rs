@@ -27,8 +27,6 @@ pub struct Entry {
     pub root: PathBuf,
     /// From the process's root.
     pub at: PathBuf,
-    /// The peer groups that it shares with, or is a slave of.
-    pub groups: Vec<u32>,
     pub is_shoal: bool,
     /// The mount, or its whole file system.
     pub is_read_only: bool,
@@ -71,14 +69,13 @@ fn parse(line: &[u8], budget: &Budget) -> Option<Entry> {
     let (device, root, at) = (fields.next()?.to_vec(), unescape(fields.next()?), unescape(fields.next()?));
     let is_read_only = |options: &[u8]| options.split(|&byte| byte == b',').next() == Some(b"ro");
     let options = fields.next()?;
-    let group = |tag: &[u8]| str::from_utf8(tag).ok()?.split_once(':')?.1.parse().ok();
-    let groups = fields.by_ref().take_while(|field| field != b"-").filter_map(group).collect();
-    let is_shoal = fields.next()?.ends_with(b".shoal");
-    let of_all = fields.nth(1).unwrap_or_default();
+    let mut rest = fields.skip_while(|field| field != b"-");
+    let is_shoal = rest.nth(1)?.ends_with(b".shoal");
+    let of_all = rest.nth(1).unwrap_or_default();
     let is_read_only = is_read_only(options) || is_read_only(of_all);
     let is_synchronous = of_all.split(|&byte| byte == b',').any(|it| matches!(it, b"sync" | b"dirsync"));
     let _taken = budget.take(size_of::<Entry>() + root.capacity() + at.capacity());
-    Some(Entry { id, parent, device, root, at, groups, is_shoal, is_read_only, is_synchronous, _taken })
+    Some(Entry { id, parent, device, root, at, is_shoal, is_read_only, is_synchronous, _taken })
 }
 
 /// Spaces and backslashes are written as a backslash and three octal digits.
