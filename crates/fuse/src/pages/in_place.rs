@@ -355,6 +355,7 @@ impl Mounted {
         for bytes in read.watched(ino) {
             changing.drop_held(bytes).await;
         }
+        self.pins.discard_overwritten(ino).await;
         Ok(changing)
     }
 }

@@ -337,7 +337,7 @@ impl Pins {
             let _ = self.node.go_on_watching(ino).await;
             let began = self.now();
             self.settle(ino, 0..u64::MAX).await;
-            self.with(ino, |it| it.settled = began);
+            self.with(ino, |it| it.settled = it.settled.max(began));
             let spent = self.now() - began;
             self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {

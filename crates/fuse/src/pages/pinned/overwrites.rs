@@ -36,9 +36,22 @@ impl Pins {
         settled
     }
 
+    fn may_be_overwritten(&self, ino: Ino) -> bool {
+        self.with(ino, |it| it.settled).is_some_and(|it| Some(it) <= self.node.missed_writes_until(ino))
+    }
+
+    /// Comes under the file's lock, before we answer a read. What lands afterwards is newer than any write that we have missed.
+    pub async fn discard_overwritten(&self, ino: Ino) {
+        if self.may_be_overwritten(ino) {
+            let began = self.now();
+            self.discard_if_overwritten(ino, &self.find_late(ino, 0..u64::MAX).await);
+            self.with(ino, |it| it.settled = it.settled.max(began));
+        }
+    }
+
     /// Comes before these are merged, under the file's lock.
     pub fn discard_if_overwritten(&self, ino: Ino, late: &[Late]) {
-        if self.with(ino, |it| it.settled).is_some_and(|it| Some(it) <= self.node.missed_writes_until(ino)) {
+        if self.may_be_overwritten(ino) {
             self.discard(ino, late, "another node changed the file while this one had no lease");
         }
     }
