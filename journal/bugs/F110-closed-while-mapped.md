@@ -11,6 +11,9 @@
 - The node hears of `munmap` only afterwards. So its descriptor would give `ETXTBSY` to a build that runs what it has just linked, and `EBUSY` to an `umount`.
 - It can't always tell which of `close` and `munmap` came first, so watchers would get events twice.
 
+Those could be guarded: by holding back an `exec`, by opening through a detached mount, and by doing it only if stores have arrived since the `close`.
+But Linux refuses `F_SETLEASE` and a read-only remount without asking us while that descriptor is open, so a program that does either just after its `munmap` would fail now and then. And the early event would still come.
+
 The lease can't be mended, since it can be taken before the node hears of the `close`.
 
 **Test.** `closed-for-writing-while-mapped` is expected to fail.

@@ -23,7 +23,7 @@ The node takes rescued pages in before it acts on any read or write of the twin,
 Its first version passed on `1b11a1a2` too: it looked up the node's process too late, and the test for pins timed out before the pause.
 Without that, `1b11a1a2` **lost the read with no error** in both runs that gave a result. So this could be a loss, and not only a false error; we didn't find why its guard was silent. With the rescue, 10 runs of 10 pass.
 
-**What it costs.** About ten system calls for each test, and 16 descriptors for each mount. The sync still fails if the rescue does, which a unit test forces. That takes a warden with no descriptors left,
+**What it costs.** About ten system calls for each test, and 16 descriptors for each mount. The sync still fails if the rescue does, which a unit test forces, and the expected failure `sync-fails-after-a-failed-rescue`. That takes a warden with no descriptors left,
 a page that is reclaimed and faulted anew within the test, or a warden that stands still for 2 s in the middle of the rescue while its node runs.
 
 ## Two other failures of the same full runs

@@ -40,6 +40,7 @@ So every daemon has the same requests and the same memory in both histories, and
 - **Merge in both.** We do: the read takes effect up to a tenth of a second after it has returned, which is K6. A sync, close or unlock ends that moment, so P1 and P2 hold for what follows one.
 - **Merge in neither,** as `honest.c` does. That loses the whole read in the first history.
 - **Fail the sync in both.** The first history is what `two_nodes_read_asynchronously_into_alternate_slices_of_one_mapping` does hundreds of times, and `late_bytes_undo_no_store_of_another_nodes` once. They lose nothing, and must go on passing.
+  No narrower error exists, such as one only for pages that have come back: the two histories differ in nothing that a daemon sees. And an error can't mend another node's stale load, which has returned before anything is known.
 - **Don't let the page come back, here or elsewhere, while its orphan is pinned.** Nothing says when that ends: an orphan can't be mapped, so not migrated, and the test above destroys it. Holding faults for a fixed time would
   cost each handover that time, and only move the moment. And a wait without end deadlocks: the read may itself need that page, or a lock that is waiting for it.
 
