@@ -376,6 +376,10 @@ pub enum Notice {
     Pause(Duration),
     /// Ends that early. It gets no answer.
     Resume,
+    /// The directory is about to leave or take these names, each in its parent. Every node keeps paths out of those for a while, and then answers.
+    Cordon { id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)> },
+    /// Ends that early.
+    EndOfCordon(u64),
 }
 
 /// A file can't be run and written at once, nor be protected while it may be mapped.
@@ -394,6 +398,7 @@ impl Notice {
     pub fn in_protocol(&self, protocol: u32) -> Self {
         match self {
             Notice::Pause(_) | Notice::Resume if protocol < 17 => Notice::Counting,
+            Notice::Cordon { .. } | Notice::EndOfCordon(_) if protocol < 17 => Notice::Growing,
             known => known.clone(),
         }
     }
@@ -407,6 +412,8 @@ impl Notice {
             self,
             Notice::Owner
                 | Notice::Moved
+                | Notice::Cordon { .. }
+                | Notice::EndOfCordon(_)
                 | Notice::Lost
                 | Notice::Commit { .. }
                 | Notice::Snapshots { .. }

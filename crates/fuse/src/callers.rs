@@ -217,6 +217,21 @@ pub fn changes_a_name(thread: u32) -> bool {
     }
 }
 
+/// Whether it is seen to be in a call that locks no directory while it follows its path.
+pub fn only_looks(thread: u32) -> bool {
+    use libc as c;
+    match own_call_of(thread) {
+        Some((c::SYS_openat, [_, _, flags, ..])) => flags as i32 & c::O_CREAT == 0,
+        Some((c::SYS_newfstatat | c::SYS_statx | c::SYS_faccessat | c::SYS_faccessat2, _)) => true,
+        Some((c::SYS_readlinkat | c::SYS_getxattr | c::SYS_lgetxattr | c::SYS_chdir | c::SYS_execve, _)) => {
+            true
+        }
+        #[cfg(target_arch = "x86_64")]
+        Some((c::SYS_stat | c::SYS_lstat | c::SYS_access | c::SYS_readlink, _)) => true,
+        _ => false,
+    }
+}
+
 /// The first argument of a call that takes a descriptor.
 pub fn descriptor(thread: u32) -> Option<u32> {
     // The kernel ignores the upper half.

@@ -23,6 +23,8 @@ pub const OURSELVES: u32 = u32::MAX;
 pub struct Gates {
     tables: Mutex<Tables>,
     changed: Signal,
+    /// Each who waits until a way is clear holds a clone.
+    clearers: Arc<()>,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ impl Drop for Inside<'_> {
         let is_awaited = {
             let tables = &mut *self.0.tables.lock();
             tables.inside.remove(&self.1);
-            tables.closed.contains_key(&self.1.0)
+            Arc::strong_count(&self.0.clearers) > 1
         };
         if is_awaited {
             self.0.changed.raise();
@@ -135,8 +137,9 @@ impl Gates {
         self.changed.raise();
     }
 
-    /// Returns once nobody is being let into `dir`, or is waiting for a lookup of `name` there. Its gate must be closed.
+    /// Returns once nobody is being let into `dir`, or is waiting for a lookup of `name` there. Others must be kept out.
     pub async fn wait_until_clear(&self, dir: Ino, name: &[u8]) {
+        let _clearer = self.clearers.clone();
         let is_in_the_way =
             |(_, other): (&(Ino, u64), &Option<u64>)| other.is_none_or(|other| other == hash(name));
         self.changed

@@ -154,6 +154,11 @@ impl Known {
         self.0.lock().directories.get(place).copied()
     }
 
+    /// Whether some directory has lately left this name.
+    pub fn was_left(&self, place: &Place) -> bool {
+        self.0.lock().departures.of(place).next().is_some()
+    }
+
     pub fn now(&self) -> Moment {
         self.0.lock().now
     }

@@ -19,6 +19,7 @@ mod clearers;
 mod control;
 mod convert;
 mod copies;
+mod cordons;
 mod credentials;
 mod droppers;
 mod endless;

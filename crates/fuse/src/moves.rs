@@ -32,6 +32,8 @@ pub enum Work {
     Request(Instant),
     /// A change that holds them until other nodes' kernels have followed it.
     Announcement(Change),
+    /// Our own lookups for one move, which began at this time.
+    Following(Instant),
     /// A lookup of our own keeps failing. Calls that would take those locks wait, in these old parents above all.
     Clearing(Vec<Ino>),
 }
@@ -72,6 +74,11 @@ impl Moves {
     pub fn longest_wait(&self, now: Instant) -> Option<Duration> {
         let wait = |work: &Work| if let Work::Request(since) = work { Some(now - *since) } else { None };
         self.0.lock().under_way.values().find_map(wait)
+    }
+
+    pub fn longest_following(&self, now: Instant) -> Duration {
+        let time = |work: &Work| if let Work::Following(since) = work { Some(now - *since) } else { None };
+        self.0.lock().under_way.values().find_map(time).unwrap_or_default()
     }
 
     pub fn is_announcing(&self) -> bool {

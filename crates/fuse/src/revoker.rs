@@ -287,6 +287,15 @@ impl OuterCache for Revoker {
         looking.boxed()
     }
 
+    fn begin_cordon(&self, id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(|mounted| mounted.begin_cordon(id, dir, places))).map(drop).boxed()
+    }
+
+    fn end_cordon(&self, id: u64) {
+        self.mounted.get().and_then(Weak::upgrade).inspect(|mounted| mounted.cordons.end(id));
+    }
+
     fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {
         let mounted = self.mounted.get().and_then(Weak::upgrade);
         OptionFuture::from(mounted.map(|mounted| mounted.follow_with_submounts(ino))).map(drop).boxed()

@@ -63,7 +63,7 @@ pub use crate::fs::{
     Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr, SetTime, Tagger, Told, Turn,
     Usage, Whence, Whereabouts, WriteBack, Writer, Written,
 };
-pub use crate::locks::{Cached, HeldName, OuterCache, Revocation, Side, Using};
+pub use crate::locks::{Cached, Displaced, HeldName, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{disks, order, revoke_key, status};
 pub use crate::quotas::ListedQuota;

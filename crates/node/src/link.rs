@@ -101,6 +101,16 @@ impl Link {
         self.lock_servers.end();
         // What a tally says of our stamp holds only on its own connection.
         self.pending.retain(|_, it| !it.withdrawn && !matches!(it.message, ToServer::Tally { .. }));
+        // A cordon soon ends by itself, and the next leader may be too old for it.
+        self.pending.retain(|_, it| {
+            !matches!(
+                &it.message,
+                ToServer::Call {
+                    call: Call::Announce(_, Notice::Cordon { .. } | Notice::EndOfCordon(_)),
+                    ..
+                }
+            )
+        });
         // Under another map, these numbers might have been locked by a node that has yet to declare so.
         for pending in self.pending.values_mut() {
             if let ToServer::Call { call, .. } = &mut pending.message

@@ -133,7 +133,7 @@ impl Walker {
             OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
             Mode::empty(),
         ) {
-            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE | Errno::LOOP | Errno::ACCESS) => {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE | Errno::LOOP | Errno::ACCESS | Errno::INTR) => {
                 return Ok(Err(None));
             }
             opened => opened?,

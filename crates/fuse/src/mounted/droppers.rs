@@ -26,29 +26,46 @@ impl Mounted {
         ino: Ino,
         read: impl Fn() -> F,
     ) -> (Result<T>, Option<Inside<'_>>) {
-        let (env, mut since) = (self.node.env(), None);
+        let (env, mut since, mut waiter, mut may_breach) = (self.node.env(), None, None, false);
         loop {
             let answer = read().await;
+            let (now, is_ours) = (env.now(), outside::is_calling(asker.thread));
             // A program may have a lock that the rename needs. Our own passers have none, so they wait for any number of renames.
-            let is_let_in = outside::is_calling(asker.thread)
-                || since.is_some_and(|since| env.now() - since >= gates::LONGEST);
+            let is_let_in = is_ours || since.is_some_and(|since| now - since >= gates::LONGEST);
             if is_let_in && !outside::is_passing(asker.thread) {
+                if !is_ours {
+                    self.cordons.breach(ino, now);
+                }
                 return (answer, None);
             }
-            let now = env.now();
-            if let Some(inside) = self.gates.pass(env, ino, asker.thread).await {
-                self.sightings.note_passing(asker, ino);
-                return (answer, Some(inside));
+            let began = *since.get_or_insert(now);
+            let Some(inside) = self.gates.pass(env, ino, asker.thread).await else { continue };
+            if !is_ours && self.cordons.are_round(ino, env.now()) {
+                if !may_breach {
+                    drop(inside);
+                    waiter.get_or_insert_with(|| self.cordons.wait_at(ino));
+                    may_breach = !Box::pin(self.outwait_cordons(asker, ino, began)).await;
+                    continue;
+                }
+                self.cordons.breach(ino, env.now());
             }
-            since.get_or_insert(now);
+            self.sightings.note_passing(asker, ino);
+            return (answer, Some(inside));
         }
     }
 
     /// Comes before `renamer` takes these names from directories.
     pub(super) async fn close_gates(&self, renamer: u32, names: &[(Ino, &[u8])]) -> Vec<Closed> {
-        let env = self.node.env();
         self.pause_lending();
-        let closed = Vec::from_iter(names.iter().map(|(dir, _)| self.gates.close(env, *dir, renamer)));
+        let closed =
+            Vec::from_iter(names.iter().map(|(dir, _)| self.gates.close(self.node.env(), *dir, renamer)));
+        self.clear_ways(renamer, names).await;
+        closed
+    }
+
+    /// Returns once all but `renamer` who had come into these directories have looked up their names.
+    pub(super) async fn clear_ways(&self, renamer: u32, names: &[(Ino, &[u8])]) {
+        let env = self.node.env();
         let until = env.now() + gates::LONGEST;
         let clearing = async {
             for &(dir, name) in names {
@@ -69,7 +86,6 @@ impl Mounted {
             }
         };
         let _ = env.timeout(gates::LONGEST, clearing).await;
-        closed
     }
 
     /// Comes first in a lookup.

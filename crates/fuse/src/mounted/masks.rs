@@ -73,7 +73,7 @@ impl Mounted {
     }
 
     /// `from`, and each directory that the path leads to, as far as that is sure. False if the rest is in doubt.
-    fn follow_names(
+    pub(super) fn follow_names(
         &self,
         from: Ino,
         path: &Path,

@@ -2,6 +2,7 @@
 
 mod attrs;
 mod clearings;
+mod cordons;
 mod data;
 mod droppers;
 mod ends;
@@ -35,6 +36,7 @@ use crate::budget::Budgets;
 use crate::clearers::Clearers;
 use crate::control::Seats;
 use crate::copies::Copies;
+use crate::cordons::Cordons;
 use crate::droppers::Droppers;
 use crate::gates::Gates;
 use crate::held::Held;
@@ -88,6 +90,7 @@ pub struct Mounted {
     droppers: Droppers,
     lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
+    pub cordons: Cordons,
     sightings: Sightings,
     unlinkers: Unlinkers,
     unseen: Unseen,
@@ -146,6 +149,7 @@ impl Mounted {
             droppers: Droppers::default(),
             lent_names: Arc::default(),
             gates: Arc::default(),
+            cordons: Cordons::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),
             unseen: Unseen::default(),

@@ -223,6 +223,7 @@ impl Mounted {
     async fn look_until_moved(&self, above: &[Whereabouts], step: &Whereabouts, thread: u32) -> Option<bool> {
         self.pause_lending();
         let (env, mut clearing) = (self.node.env(), None);
+        let _following = self.moves.begin(Work::Following(env.now()));
         let trail = Arc::new(Trail::from_iter(above.iter().map(|dir| (dir.parent, dir.name.clone()))));
         let (mut began, mut last_sign) = (env.now(), env.now());
         while env.now() - last_sign < QUIET && env.now() - began < PERSISTENCE {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Actor, Attr, Entry, Error, FileType, New, Rename, Result};
+use shoal_node::{Actor, Attr, Displaced, Entry, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
 use crate::gates::Closed;
@@ -277,13 +277,12 @@ impl Mounted {
         let removed =
             or_again(self.node.rmdir_as(&actor, dir, name, &seen.directories()).await, seen.is_in_doubt);
         drop(under_way);
-        if let Ok(removed) = &removed
-            && seen.checked() == Some(*removed)
+        if let Some(checked) =
+            seen.checked().filter(|it| removed.as_ref().is_ok_and(|removed| removed.dirs == [*it]))
         {
-            self.known.unname(*removed);
+            self.known.unname(checked);
         }
-        self.end_change(asker, Change::Removal, (dir, name), removed.map(|removed| vec![removed]), Vec::new())
-            .await
+        self.end_change(asker, Change::Removal, (dir, name), removed, Vec::new()).await
     }
 
     /// The result must be kept until the answer has been sent.
@@ -344,20 +343,21 @@ impl Mounted {
         asker: Asker,
         change: Change,
         (dir, name): (Ino, &[u8]),
-        changed: Result<Vec<Ino>>,
+        changed: Result<Displaced>,
         mut misplaced: Vec<Ino>,
     ) -> Result<()> {
-        if changed == Err(Error::Stale) {
+        if matches!(changed, Err(Error::Stale)) {
             self.sightings.note_refusal(asker, (dir, name.to_vec()));
         }
         misplaced.extend(self.sightings.take_hidden(asker));
-        misplaced.extend(changed.iter().flatten());
+        misplaced.extend(changed.iter().flat_map(|moved| &moved.dirs));
         misplaced.sort_unstable();
         misplaced.dedup();
         for directory in misplaced.into_iter().filter(|ino| !is_ticket(*ino)) {
             self.node.env().detach(Lane::Prompt, self.revoker.follow_own_move(directory));
         }
-        for directory in changed? {
+        let moved = changed?;
+        for &directory in &moved.dirs {
             let _announcing = self.moves.begin(Work::Announcement(change));
             self.node.owner_known(directory).await?;
         }

@@ -1,11 +1,14 @@
 //! Keeps the mounts beneath a directory that another node renames.
 //!
-//! The kernel unmounts them if it asks about the old name, and is told that this has gone. But the rename can't return until we have
-//! answered its notice. So until then such callers are told that the directory is still there, and later ones wait (`gates`).
+//! The kernel unmounts them if it asks about the old name, and is told that this has gone. A cordon keeps callers from asking
+//! (`cordons`). One that had come in before it is told that the directory is still there, which was true during its call.
+//!
+//! If the cordon hasn't held, neither answer is right. For a mount in our own namespace the caller then gets `EINTR`, after which the
+//! kernel keeps the name, and later callers wait until it has followed (`gates`).
 
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -30,7 +33,7 @@ impl Mounted {
         let (names, until) = (&self.old_names, self.node.lease().0);
         let asked = names.all.lock().iter().find(|(_, (of, _))| *of == dir).map(|(place, _)| place.clone());
         let place = match asked.clone().or_else(|| self.known.place(dir)) {
-            Some(place) if asked.is_some() || self.may_have_submounts(&place.1).await => place,
+            Some(place) if asked.is_some() || self.may_have_submounts(dir, &place.1).await => place,
             _ => return self.follow_move(dir).await,
         };
         names.all.lock().insert(place.clone(), (dir, Some(until)));
@@ -42,37 +45,52 @@ impl Mounted {
 
     /// For a lookup that has found nothing.
     pub(super) async fn find_by_old_name(&self, thread: u32, place: Place) -> Result<Attr> {
-        let (names, env) = (&self.old_names, self.node.env());
-        let noticed = || names.all.lock().get(&place).and_then(|(dir, until)| Some((*dir, (*until)?)));
-        if noticed().is_none()
-            && let Some(dir) = self.known.directory_at(&place)
-            && !outside::is_calling(thread)
-            && self.may_have_submounts(&place.1).await
-        {
-            names.all.lock().entry(place.clone()).or_insert((dir, None));
-            let _ = env.timeout(gates::LONGEST, names.changed.until(noticed)).await;
-            names.all.lock().retain(|other, (_, until)| *other != place || until.is_some());
+        let (names, env, had) = (&self.old_names, self.node.env(), self.known.directory_at(&place));
+        let noticed = || names.all.lock().get(&place).and_then(|(_, until)| *until);
+        if outside::is_calling(thread) {
+            // Our own threads pass cordons. They need no answer, but to drop a directory that has been removed.
+            let may_drop = match had {
+                Some(dir) => self.node.whereabouts(dir).await != Err(Error::NotFound),
+                None => self.known.was_left(&place),
+            };
+            return Err(if may_drop { Error::Interrupted } else { Error::NotFound });
         }
-        match noticed() {
-            Some((dir, until)) if env.now() < until && !outside::is_calling(thread) => {
-                self.node.find(dir).await
+        if let Some(dir) = had {
+            match self.node.whereabouts(dir).await {
+                Err(Error::NotFound) => return Err(Error::NotFound),
+                Ok(_) if self.cordons.have_held(dir, &place, env.now()) => return self.node.find(dir).await,
+                _ => {}
             }
-            _ => Err(Error::NotFound),
+            if noticed().is_none() && self.may_have_submounts(dir, &place.1).await {
+                names.all.lock().entry(place.clone()).or_insert((dir, None));
+                let _ = env.timeout(gates::LONGEST, names.changed.until(noticed)).await;
+                names.all.lock().retain(|other, (_, until)| *other != place || until.is_some());
+            }
         }
+        Err(if noticed().is_some_and(|until| env.now() < until) {
+            Error::Interrupted
+        } else {
+            Error::NotFound
+        })
     }
 
-    /// Whether this name is on the way from our mount to some mount within it, in our own namespace.
-    async fn may_have_submounts(&self, name: &[u8]) -> bool {
+    /// Whether this directory, which the kernel has under `name`, is on the way to some mount in our own namespace.
+    async fn may_have_submounts(&self, dir: Ino, name: &[u8]) -> bool {
         let Some((major, minor)) = self.device() else { return false };
-        let (device, name) = (format!("{major}:{minor}"), OsStr::from_bytes(name).to_owned());
-        let look = move || {
-            let table = mount_table::read("self").unwrap_or_default();
-            table.iter().filter(|mount| mount.device == device.as_bytes()).any(|ours| {
+        let (device, since) = (format!("{major}:{minor}"), self.known.now());
+        let read = move || {
+            let (table, mut paths) = (mount_table::read("self").unwrap_or_default(), Vec::new());
+            for ours in table.iter().filter(|mount| mount.device == device.as_bytes()) {
                 let within = table.iter().filter(|mount| mount.parent == ours.id);
-                let mut ways = within.filter_map(|mount| mount.at.strip_prefix(&ours.at).ok());
-                ways.any(|way| ours.root.iter().chain(way).any(|step| step == name))
-            })
+                let ways = within.filter_map(|mount| mount.at.strip_prefix(&ours.at).ok());
+                paths.extend(ways.map(|way| PathBuf::from_iter(ours.root.iter().skip(1).chain(way))));
+            }
+            paths
         };
-        self.node.env().blocking(look).await
+        self.node.env().blocking(read).await.iter().any(|path| {
+            let (way, is_sure) = self.follow_names(Ino::ROOT, path, since, &mut BTreeSet::new());
+            way.contains(&dir)
+                || !is_sure && path.iter().skip(way.len() - 1).any(|step| step.as_bytes() == name)
+        })
     }
 }

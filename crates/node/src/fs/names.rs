@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::actor::runs_as_group;
 use super::attrs::SET_GID;
 use super::{Actor, Attr, Caller, File, New};
+use crate::locks::{Cordoning, Displaced};
 use crate::quotas::Liability;
 use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
@@ -301,18 +302,24 @@ impl Node {
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
         let removed = self.rmdir_as(Actor::ROOT, dir, name, &[]).await?;
         self.core.env.witness(shoal_env::Milestone::TookEffect);
-        self.owner_known(removed).await.map(drop)
+        self.owner_known(removed.dirs[0]).await.map(drop)
     }
 
     /// `seen` are the directories that its kernel may have under that name. Gives the one that was removed.
-    pub async fn rmdir_as(&self, actor: &Actor, dir: Ino, name: &[u8], seen: &[Ino]) -> Result<Ino> {
-        let removing = self.core.transact(Effect::Deletes, |txn| {
-            let removed = remove(txn, actor, dir, name, true)?;
-            check_seen(txn, seen, Some(removed))?;
-            txn.announce(State::announce_move, removed);
-            Ok(removed)
-        });
-        removing.await
+    pub async fn rmdir_as(&self, actor: &Actor, dir: Ino, name: &[u8], seen: &[Ino]) -> Result<Displaced> {
+        let mut cordoning = Cordoning::default();
+        loop {
+            let removing = self.core.transact(Effect::Deletes, |txn| {
+                let removed = remove(txn, actor, dir, name, true)?;
+                check_seen(txn, seen, Some(removed))?;
+                txn.announce(State::announce_move, removed);
+                cordoning.check(txn, vec![removed])
+            });
+            let done = removing.await;
+            if done.is_ok() || !Box::pin(cordoning.put_up(&self.core, &[(dir, name)])).await {
+                return cordoning.finish(done);
+            }
+        }
     }
 
     pub async fn read_link(&self, ino: Ino) -> Result<Vec<u8>> {

@@ -8,6 +8,7 @@ use shoal_format::{Ino, Key};
 use super::ancestors::{Climbed, check_outside};
 use super::names::{check_empty, check_seen, entry};
 use super::{Actor, File, New, Owner};
+use crate::locks::{Cordoning, Displaced};
 use crate::quotas::Liability;
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
@@ -38,11 +39,12 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        let dirs = self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await?;
+        let moved = self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await?;
         self.core.env.witness(shoal_env::Milestone::TookEffect);
-        for moved in dirs {
-            self.owner_known(moved).await?;
+        for dir in &moved.dirs {
+            self.owner_known(*dir).await?;
         }
+        drop(moved);
         self.searches_know_of_rename(dir, new_dir).await
     }
 
@@ -63,13 +65,18 @@ impl Node {
         to: Place<'_>,
         how: Rename,
         seen: &[Ino],
-    ) -> Result<Vec<Ino>> {
-        let mut climbed = None;
+    ) -> Result<Displaced> {
+        let (mut climbed, mut cordoning) = (None, Cordoning::default());
         loop {
-            let rename = |txn: &mut Txn| rename_as(txn, actors, from, to, how, seen, climbed.as_ref());
-            match self.rename_in_any_space(to, how, rename).await {
+            let rename = |txn: &mut Txn| {
+                let dirs = rename_as(txn, actors, from, to, how, seen, climbed.as_ref())?;
+                cordoning.check(txn, dirs)
+            };
+            let done = self.rename_in_any_space(to, how, rename).await;
+            match done {
                 Err(Error::TooDeep(_)) => drop(climbed.take()),
-                done => return done,
+                Err(_) if Box::pin(cordoning.put_up(&self.core, &[from, to])).await => continue,
+                done => return cordoning.finish(done),
             }
             let destinations = if how == Rename::Exchange { &[to.0, from.0][..] } else { &[to.0] };
             climbed = Some(Box::pin(self.climb(destinations)).await?);

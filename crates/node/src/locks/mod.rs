@@ -3,6 +3,7 @@
 //! Invariants: held ranges don't overlap; every uncommitted change, cached item and promise to the
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
+mod cordons;
 mod counters;
 mod forfeit;
 mod growth;
@@ -37,6 +38,7 @@ use shoal_format::shard::MainTree;
 use shoal_format::{Ino, Key, KeyRange, Kind, TreeVersion};
 use smallvec::SmallVec;
 
+pub use self::cordons::{Cordoning, Displaced};
 use self::counters::Counters;
 pub use self::forfeit::Forfeit;
 pub use self::growth::Growth;

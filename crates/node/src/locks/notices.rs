@@ -61,6 +61,11 @@ impl State {
             Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),
+            Notice::Cordon { id, dir, places } => return self.heed_cordon(ticket, id, dir, places),
+            Notice::EndOfCordon(id) => {
+                self.end_cordon(id);
+                false
+            }
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
             Notice::Commit { .. } => return self.commit_for_snapshot(ticket),
             Notice::Pause(most) => return self.pause_for_snapshot(ticket, most),

@@ -49,6 +49,12 @@ impl State {
         self.announce_to_all(dir, Notice::Moved);
     }
 
+    /// Whether any kernel but ours may have this file, which we hold exclusively.
+    pub(super) fn may_be_known_elsewhere(&self, ino: Ino) -> bool {
+        !self.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh)
+            && !self.owners.0.get(&Neighbours::first(ino)).is_some_and(|files| files.unseen.contains(ino))
+    }
+
     /// For a file that we hold exclusively.
     fn announce_to_all(&mut self, ino: Ino, notice: Notice) {
         let remembered = &mut self.owners.0;

@@ -28,6 +28,14 @@ pub trait OuterCache: Send {
     /// False if it won't take them in just now.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
 
+    /// Keeps paths out of these directories, in which `dir` is about to leave or take these names. Resolves once none is inside.
+    fn begin_cordon(&self, _id: u64, _dir: Ino, _places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// It may never be called.
+    fn end_cordon(&self, _id: u64) {}
+
     /// Resolves once it has this file in its present place, if it is a directory, or has given up for now.
     fn follow_move(&self, _: Ino) -> BoxFuture<'static, ()> {
         Box::pin(async {})

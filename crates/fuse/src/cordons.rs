@@ -1,0 +1,102 @@
+//! The directories that paths are kept out of, while some node moves or removes one of their subdirectories (`node/locks/cordons.rs`).
+//!
+//! A cordon is like one of the `gates`. But its renamer doesn't hold the directory's lock in our kernel, so a waiter may.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use shoal_env::{Instant, Signal};
+use shoal_format::Ino;
+
+use crate::gates::LONGEST;
+use crate::known::Place;
+
+#[derive(Default)]
+pub struct Cordons {
+    tables: Mutex<Tables>,
+    pub changed: Signal,
+}
+
+#[derive(Default)]
+struct Tables {
+    all: BTreeMap<u64, Cordon>,
+    /// How many requests wait at each directory.
+    waiters: BTreeMap<Ino, usize>,
+}
+
+struct Cordon {
+    dir: Ino,
+    places: Vec<Place>,
+    until: Instant,
+    /// It is put up only once those who waited at the last one have passed, or a busy renamer would starve them.
+    is_up: bool,
+    is_breached: bool,
+}
+
+impl Cordon {
+    fn is_round(&self, parent: Ino, now: Instant) -> bool {
+        self.is_up && now < self.until && self.places.iter().any(|place| place.0 == parent)
+    }
+}
+
+pub struct Waiter<'a>(&'a Cordons, Ino);
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        {
+            let waiters = &mut self.0.tables.lock().waiters;
+            let others = waiters.remove(&self.1).unwrap_or(1) - 1;
+            waiters.extend((others > 0).then_some((self.1, others)));
+        }
+        self.0.changed.raise();
+    }
+}
+
+impl Cordons {
+    pub fn plan(&self, id: u64, dir: Ino, places: Vec<Place>, now: Instant) {
+        let all = &mut self.tables.lock().all;
+        all.retain(|_, cordon| now < cordon.until);
+        all.insert(id, Cordon { dir, places, until: now + LONGEST, is_up: false, is_breached: false });
+    }
+
+    /// Whether some who have waited there are free to pass, and have yet to.
+    pub fn is_letting_in(&self, parent: Ino, now: Instant) -> bool {
+        let Tables { all, waiters } = &*self.tables.lock();
+        waiters.contains_key(&parent) && !all.values().any(|cordon| cordon.is_round(parent, now))
+    }
+
+    pub fn put_up(&self, id: u64) {
+        self.tables.lock().all.entry(id).and_modify(|cordon| cordon.is_up = true);
+        self.changed.raise();
+    }
+
+    pub fn end(&self, id: u64) {
+        self.tables.lock().all.remove(&id);
+        self.changed.raise();
+    }
+
+    pub fn are_round(&self, parent: Ino, now: Instant) -> bool {
+        self.tables.lock().all.values().any(|cordon| cordon.is_round(parent, now))
+    }
+
+    pub fn wait_at(&self, parent: Ino) -> Waiter<'_> {
+        *self.tables.lock().waiters.entry(parent).or_default() += 1;
+        Waiter(self, parent)
+    }
+
+    /// A program is let in all the same.
+    pub fn breach(&self, parent: Ino, now: Instant) {
+        let all = &mut self.tables.lock().all;
+        all.values_mut()
+            .filter(|cordon| cordon.is_round(parent, now))
+            .for_each(|cordon| cordon.is_breached = true);
+    }
+
+    /// Whether all who look up this name came into its parent before `dir` could have left it.
+    pub fn have_held(&self, dir: Ino, place: &Place, now: Instant) -> bool {
+        let has_held = |it: &Cordon| {
+            it.dir == dir && it.places.first() == Some(place) && it.is_round(place.0, now) && !it.is_breached
+        };
+        self.tables.lock().all.values().any(has_held)
+    }
+}
