@@ -179,18 +179,21 @@ pub fn may_be_renaming(thread: u32) -> bool {
     }
 }
 
-/// Whether it is seen to be renaming or removing `name`, by paths that have that only at their ends. Like [`path`], it is only a guess.
+/// Whether it is seen to be making, renaming or removing `name`, by paths that have that only at their ends. Like [`path`], it is only a guess.
 pub fn changes(thread: u32, name: &[u8]) -> bool {
     let Some((call, arguments)) = own_call_of(thread) else { return false };
     let places: &[usize] = match call {
         libc::SYS_renameat2 => &[1, 3],
-        libc::SYS_unlinkat => &[1],
+        libc::SYS_unlinkat | libc::SYS_mkdirat | libc::SYS_mknodat => &[1],
+        libc::SYS_symlinkat => &[2],
         #[cfg(target_arch = "x86_64")]
         libc::SYS_renameat => &[1, 3],
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename => &[0, 1],
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_rmdir => &[0],
+        libc::SYS_rmdir | libc::SYS_mkdir | libc::SYS_mknod => &[0],
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_symlink => &[1],
         _ => &[],
     };
     let mut is_at_an_end = false;

@@ -15,7 +15,7 @@ use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
 use crate::pages::EVERYTHING;
-use crate::rings::{Rings, is_ticket};
+use crate::rings::{Rings, is_stand_in, is_ticket};
 use crate::seekers::Seek;
 use crate::sweep::Inode;
 
@@ -24,7 +24,9 @@ impl Mounted {
     /// wants the times or only the permissions. So a busy directory's times are asked of its writers, except for our own threads.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
         self.sightings.note_attributes(asker, ino, self.node.env().now());
-        if is_ticket(ino) {
+        if is_stand_in(ino) && asker.thread == 0 {
+            return Err(Error::Stale);
+        } else if is_ticket(ino) {
             return Ok(Rings::ticket(asker, ino));
         }
         self.spare_mark(ino).await;

@@ -112,7 +112,7 @@ impl Mounted {
     async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         let mut found = match name {
             b"." | b".." => return self.find(asker.thread, dir, name).await,
-            _ if asker.thread == 0 => Box::pin(self.find_for_unseen(dir, name)).await?,
+            _ if asker.thread == 0 => Box::pin(self.find_for_unseen(asker, dir, name)).await?,
             _ => self.find(asker.thread, dir, name).await?,
         };
         // A rename may have this directory under a former name that was lent, and then looks up only this one.
@@ -126,7 +126,7 @@ impl Mounted {
                 return Ok(self.stand_in(asker, &found));
             }
             self.withhold(found.ino);
-            found = Box::pin(self.find_for_unseen(dir, name)).await?;
+            found = Box::pin(self.find_for_unseen(asker, dir, name)).await?;
         }
         // If both of a rename's names lead to one file, the kernel reports success without asking us.
         if let Some((old, _)) = self

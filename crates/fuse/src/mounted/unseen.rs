@@ -21,6 +21,7 @@ use crate::outside;
 use crate::own_lookup::{OwnLookup, Progress};
 use crate::owners::Asker;
 use crate::reach::{self, Target};
+use crate::rings::Rings;
 
 /// How long a directory must stay locked, for no reason that we can see, before a lookup is refused. The kernel tries a call
 /// only so often, and the lock may be a starved bystander's. So it is five times as long after each refusal, up to [`LONGEST`].
@@ -74,7 +75,7 @@ impl Mounted {
         tries.entry(dir).or_insert_with(start).clone()
     }
 
-    pub(super) async fn find_for_unseen(&self, dir: Ino, name: &[u8]) -> Result<Attr> {
+    pub(super) async fn find_for_unseen(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         let (env, mut locked_since) = (self.node.env(), None);
         loop {
             let found = self.find(0, dir, name).await?;
@@ -103,7 +104,11 @@ impl Mounted {
             // An older request may be why it is locked.
             if waited >= patience && self.moves.longest_wait(env.now()).is_none_or(|wait| wait < waited) {
                 self.unseen.note_refusal(former);
-                return Err(Error::Stale);
+                // A `mkdir` has no second try, and needs only to know that the name is taken. A `stat` finds a stand-in stale.
+                let is_file = found.file_type == FileType::Regular;
+                return is_file
+                    .then(|| Rings::stand_in(asker, self.next_handle(), found.file_type))
+                    .ok_or(Error::Stale);
             }
         }
     }

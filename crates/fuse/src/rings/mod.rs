@@ -30,7 +30,7 @@ use tracing::debug;
 
 use self::door::Peer;
 use self::keeper::Program;
-pub use self::tickets::is_ticket;
+pub use self::tickets::{is_stand_in, is_ticket};
 use crate::credentials::Thread;
 use crate::owners::Asker;
 use crate::revoker::Revoker;

@@ -20,6 +20,10 @@ pub fn is_ticket(dir: Ino) -> bool {
     dir.0 & TICKET != 0
 }
 
+pub fn is_stand_in(ino: Ino) -> bool {
+    is_ticket(ino) && ino.0 & STAND_IN != 0
+}
+
 impl Rings {
     /// `None` for any lookup that has nothing to do with tickets or probes.
     pub fn look_up_ticket(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Result<Attr>> {
@@ -29,7 +33,7 @@ impl Rings {
             Some(ino) if takes_tickets && self.has_open(asker, Ino(ino)) => {
                 Some(Ok(Self::ticket(asker, Ino(ino | TICKET))))
             }
-            _ if is_ticket(dir) && dir.0 & STAND_IN != 0 => Some(Err(Error::Stale)),
+            _ if is_stand_in(dir) => Some(Err(Error::Stale)),
             _ => (is_ticket(dir) || super::serial_of_probe(name).is_some()).then_some(Err(Error::NotFound)),
         }
     }
