@@ -33,6 +33,15 @@ pub async fn unless_dead<T>(env: &Env, thread: u32, request: impl Future<Output 
     select(pin!(request), pin!(death.map(|()| Err(Error::Interrupted)))).await.factor_first().0
 }
 
+/// The same, for a call on the node that changes something. Once it has, it is seen through.
+pub async fn unless_killed_first<T>(
+    env: &Env,
+    thread: u32,
+    change: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    shoal_node::while_unmade(change, async { Box::pin(death_of(env, thread)).await }).await
+}
+
 /// For a sync, which goes on without its caller: others may be waiting for its steps.
 pub async fn outliving(
     env: &Env,

@@ -77,7 +77,7 @@ pub use crate::snapshots::{
     ChangeKind, ChangeQuery, Changed, Confines, Doubt, Hidden, Mask, Temporary, Until, is_reserved,
 };
 use crate::state::{Core, Ending};
-pub use crate::txn::as_guess;
+pub use crate::txn::{as_guess, while_unmade};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;

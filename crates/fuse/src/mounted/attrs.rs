@@ -11,6 +11,7 @@ use shoal_node::{Attr, Error, Existing, FileType, Node, Result, SetAttr, SetTime
 
 use super::Mounted;
 use crate::clearers::Clearing;
+use crate::killed::{unless_killed, unless_killed_first};
 use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
@@ -46,7 +47,8 @@ impl Mounted {
     pub async fn answer_seek(&self, asker: Asker, request: u64, ino: Ino, reply: ReplyAttr) {
         let mut reply = Some(reply);
         while reply.is_some() {
-            let answered = self.get_size(asker, ino).await.and_then(|(attr, lapses, _seek, _clearing)| {
+            let sizing = unless_killed(self.node.env(), asker.thread, self.get_size(asker, ino));
+            let answered = sizing.await.and_then(|(attr, lapses, _seek, _clearing)| {
                 let is_late = || self.warden.lapses() != Some(lapses);
                 let send = || reply.take().into_iter().for_each(|reply| self.attr(reply, &attr));
                 self.revoker.setters.answer_seek((asker.thread, request), &attr, is_late, send)
@@ -145,7 +147,9 @@ impl Mounted {
         let (node, is_given, is_resized) =
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let actor = &self.actor(asker, [ino]);
-        let setting = |node: Node| async move { node.set_attr_as(actor, ino, set).await };
+        let setting = |node: Node| async move {
+            unless_killed_first(self.node.env(), asker.thread, node.set_attr_as(actor, ino, set)).await
+        };
         self.kept_sizes.begin_setting(ino);
         let attr = self.resize_by(ino, set.size, setting).await?;
         if is_resized {
@@ -224,7 +228,12 @@ impl Mounted {
         let _locked = self.locked(ino);
         self.lock_was_taken(ino);
         let actor = self.actor(asker, [ino]);
-        let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
+        let outcome = unless_killed_first(
+            self.node.env(),
+            asker.thread,
+            self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid),
+        )
+        .await;
         // The answer has no room for the mode that an ACL gives. An overlay copies the kernel's as soon as this call
         // returns, and judges by its copy from then on.
         if name == ACCESS_ACL && outcome.is_ok() {
@@ -239,7 +248,12 @@ impl Mounted {
         if name == NO_ATTRIBUTE && outside::is_calling(asker.thread) {
             return Err(Error::NoAttribute);
         }
-        let outcome = self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await;
+        let outcome = unless_killed_first(
+            self.node.env(),
+            asker.thread,
+            self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name),
+        )
+        .await;
         self.show_owner_if_stale(asker, ino, outcome).await
     }
 

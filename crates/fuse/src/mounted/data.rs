@@ -138,9 +138,14 @@ impl Mounted {
             .inspect_err(|_| self.node.note_loss_reported(ino))
     }
 
-    pub async fn sync_all(&self) -> Result<()> {
-        self.collect_all().await;
-        self.node.sync().await?;
+    pub async fn sync_all(self: &Arc<Self>, thread: u32) -> Result<()> {
+        let mounted = self.clone();
+        let saving = async move {
+            mounted.collect_all().await;
+            mounted.node.sync().await
+        };
+        // A caller that is killed leaves any loss for the next to hear of.
+        crate::killed::outliving(self.node.env(), thread, saving).await?;
         self.held.check_all()
     }
 

@@ -8,6 +8,7 @@ use shoal_node::{Actor, Attr, Displaced, Entry, Error, FileType, New, Rename, Re
 
 use super::Mounted;
 use crate::gates::Closed;
+use crate::killed::unless_killed_first;
 use crate::moves::{Change, Work};
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
@@ -244,7 +245,9 @@ impl Mounted {
         self.sightings.take(asker, dir, name);
         self.rings.check_probe(asker, dir, name, &new, self.is_umount_unheard()).await?;
         let maker = self.maker(asker, dir, &new).await;
-        let made = self.node.create_as(&maker, dir, name, new).await;
+        let made =
+            unless_killed_first(self.node.env(), asker.thread, self.node.create_as(&maker, dir, name, new))
+                .await;
         // The kernel's second try is its last. If it has the present mode as its lock is seen, that begins with no doubt.
         if maker.asks_for_set_gid.is_none() && matches!(made, Err(Error::Stale)) {
             Box::pin(self.show_mode_under_lock(dir)).await;
@@ -255,7 +258,12 @@ impl Mounted {
     pub async fn link(&self, asker: Asker, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         self.lock_was_taken(ino);
-        self.node.link_as(&self.actor(asker, [dir]), ino, dir, name).await
+        unless_killed_first(
+            self.node.env(),
+            asker.thread,
+            self.node.link_as(&self.actor(asker, [dir]), ino, dir, name),
+        )
+        .await
     }
 
     pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Unanswered> {
@@ -264,8 +272,11 @@ impl Mounted {
         // If in doubt, the kernel has locked one of them. To leave that one's turn would stall it for a lease.
         seen.others().for_each(|ino| self.lock_was_taken(ino));
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
-        let unlinking =
-            self.unlinkers.remove(asker.thread, seen.others(), self.node.unlink_as(&actor, dir, name));
+        let unlinking = self.unlinkers.remove(
+            asker.thread,
+            seen.others(),
+            unless_killed_first(self.node.env(), asker.thread, self.node.unlink_as(&actor, dir, name)),
+        );
         or_again(unlinking.await, seen.is_in_doubt).map(|((), unanswered)| unanswered)
     }
 
@@ -274,8 +285,15 @@ impl Mounted {
         let seen = self.seen(asker, (dir, name), false);
         let _changing = self.lent_names.outwait((dir, name)).await;
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
-        let removed =
-            or_again(self.node.rmdir_as(&actor, dir, name, &seen.directories()).await, seen.is_in_doubt);
+        let removed = or_again(
+            unless_killed_first(
+                self.node.env(),
+                asker.thread,
+                self.node.rmdir_as(&actor, dir, name, &seen.directories()),
+            )
+            .await,
+            seen.is_in_doubt,
+        );
         drop(under_way);
         if let Some(checked) =
             seen.checked().filter(|it| removed.as_ref().is_ok_and(|removed| removed.dirs == [*it]))
@@ -310,7 +328,11 @@ impl Mounted {
         // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
         let doomed = if how == Rename::Exchange { Vec::new() } else { target.directories() };
         let replaced = target.others().filter(|_| how != Rename::Exchange);
-        let renaming = self.node.rename_as([&at_old, &at_new], from, to, how, &doomed);
+        let renaming = unless_killed_first(
+            self.node.env(),
+            asker.thread,
+            self.node.rename_as([&at_old, &at_new], from, to, how, &doomed),
+        );
         let (changed, unanswered) = match self.unlinkers.remove(asker.thread, replaced, renaming).await {
             Ok((moved, unanswered)) => (Ok(moved), Some(unanswered)),
             Err(error) => (Err(error), None),

@@ -414,8 +414,9 @@ impl Filesystem for Requests {
         self.sync(request, reply, move |fs| async move { fs.sync(by).await });
     }
 
-    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.sync_all().await, |()| reply.ok());
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        let thread = request.pid();
+        answer!(self, reply, |fs| fs.sync_all(thread).await, |()| reply.ok());
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {

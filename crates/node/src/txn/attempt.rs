@@ -84,6 +84,7 @@ impl<'a> Txn<'a> {
                 self.state.locks.use_now(&place.only(), Intent::Read, None, self.now);
             }
             self.apply(effect)?;
+            super::unmade::note_change();
             self.state.note_bearing(bearing);
         }
         if let Some((ino, from, to)) = self.resized {

@@ -9,6 +9,7 @@ mod attempt;
 mod guessing;
 mod miss;
 mod op;
+mod unmade;
 
 use std::ops::Range;
 
@@ -28,6 +29,7 @@ use smallvec::SmallVec;
 pub use self::guessing::{as_guess, is_guessing};
 pub use self::miss::{Miss, Step, Stop};
 use self::op::Op;
+pub use self::unmade::while_unmade;
 use crate::items::{Unknown, Value};
 use crate::locks::{PageUse, Pins, Untold};
 use crate::state::State;
