@@ -23,7 +23,7 @@ It doesn't serve for another node's rename. This node hears of that only once it
 Both kinds of directory are now looked up after 3 s, and then after twice as long each time. A name is thus lost for about as long at most as its caller was starved. Nothing tells a daemon that a name was dropped, so it can do no better than to look.
 `moves::a_name_comes_back_however_late_an_unseen_caller_drops_it` holds the first kind. The name still stays lost where a user's mount has no path to the directory, since only a lookup gives it back.
 
-**Tests.** The trials `working-directory-beside-a-poller`, `unseen-working-directory-beside-a-poller` and `working-directory-gone-for-a-moment`, all seen to fail. `working-directory-gone-during-a-remote-rename` is expected to fail.
+**Tests.** The trials `working-directory-beside-a-poller`, `unseen-working-directory-beside-a-poller` and `working-directory-gone-for-a-moment`, all seen to fail.
 
 **Cost.** The first lookup of a moved directory's old name by another thread is followed by a lookup of the mount's own, in the background, which keeps the mount busy for a moment.
 Paths through a directory wait while one of its subdirectories is renamed on that node.
@@ -65,3 +65,8 @@ On the minimal daemon, with the rename made on a second mount:
 
 So a timeout makes it rarer, and doesn't end it. `LOOKUP_EXCL` always asks, with the parent locked, so the daemon can't move the name first. And each time that a timeout runs out, the old race is back.
 One that never runs out would have a paused node lead paths into a directory by a name that it has lost.
+
+## Every node's gates, built
+
+We built the other narrowing: all nodes keep paths out before the rename is made ([the decision](decisions/cordons-round-moved-directories.md)). `working-directory-gone-during-a-remote-rename` now passes.
+Another node's exchange still drops a name for a moment, with no program looking: the kernel has both names, and a lookup of either drops the directory that was there. Only a detour by a false name could avoid that. `working-directory-gone-during-a-remote-exchange` is expected to fail.

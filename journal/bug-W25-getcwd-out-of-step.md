@@ -11,9 +11,9 @@ That is no mere argument. In the trial `working-directories-disagree`, two progr
 Neither makes a request, so there is nothing that a node could hold back. Nor can it have `getcwd` fail in between: dropping the name gives `ENOENT`, which says that the directory was removed, and detaches the mounts beneath it ([W6](bug-W06-untouched-directory.md)).
 
 The case that first showed could be narrowed, by making every request that would reveal the change wait for the notice, as is done for sizes. But the kernels follow by just such requests, and a waiting call holds the lock that they need.
-That wasn't tried: it risks hangs, and the same wrong answer would remain.
+That was [built later](#the-narrowing-built).
 
-**Tests.** The trials `working-directory-out-of-step` and `working-directories-disagree` are expected to fail.
+**Tests.** The trial `working-directories-disagree` is expected to fail.
 
 ## Is it the platform's?
 
@@ -67,3 +67,8 @@ It could refuse one. The kernel tries once more after `ESTALE`, and that try cou
 `nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other` now allows no lag, but it doesn't force the tenth of a second that the old code needed to fail.
 
 **Cost.** The library's `rename` and `rmdir` of a directory that other nodes may have seen take a round trip to each, and a lease if one is silent.
+
+## The narrowing, built
+
+Paths through the parents now wait on every node until all kernels have followed ([the decision](decisions/cordons-round-moved-directories.md)). They wait before they take a lock, which avoids the hang that we feared.
+So the case that first showed is mended, and `working-directory-out-of-step` passes. What makes no request, or follows no path, can still show the change early: `working-directories-disagree` stays.

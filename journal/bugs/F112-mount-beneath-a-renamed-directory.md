@@ -6,11 +6,16 @@
 
 **Cause.** The kernel asked about the old name, and was told that it had gone. It then unmounts all that is beneath.
 
-**Fix.** The rename can't return before this node has followed it. So a lookup that is under way when its notice comes is told that the directory is still there, and later ones wait at the parent's gate (`fuse/mounted/submounts.rs`).
-That is done only for a name on the way to a mount, and only while the lease lasts in which the notice came.
+**A first fix** told such lookups that the directory was still there, until this node had followed the rename. It read only the node's own table of mounts, and went by any directory of that name.
+So an old name could work after a third node had seen the new one (F133, found by a review of the code).
 
-**What is left.** The node reads only its own table of mounts. An exchange needs a lookup of each old name. And once the rename may have returned, the old name would be a wrong answer.
+**Fix.** Every node keeps paths out of the parents before the rename is made ([the decision](../decisions/cordons-round-moved-directories.md)), whatever is mounted and in whichever namespace. Only a caller that had come in before that is told "still there", which was true during its call.
+If the cordon hasn't held, and the node's own table has a mount beneath that very directory, the lookup gets `EINTR`, after which the kernel keeps the name (`fuse/mounted/submounts.rs`).
 
-**Tests.** `mount-beneath-a-renamed-directory`. `foreign-mount-beneath-a-renamed-directory` is expected to fail.
+After an exchange, a lookup of either name drops the directory that was there. So the one with mounts in the node's own table is moved first.
 
-**Cost.** Each notice of a move reads the table of mounts. While such a rename hasn't returned, a path through the old name can work here after a third node has seen the new one, as `getcwd` can in [W25](../bug-W25-getcwd-out-of-step.md).
+**What is left.** An exchange with mounts on both sides, or in another namespace. Only a detour by a false name could move both, and `getcwd` would show that. And a mount in another namespace goes if the cordon doesn't hold.
+
+**Tests.** `mount-beneath-a-renamed-directory`, `foreign-mount-beneath-a-renamed-directory`, `mount-beneath-exchanged-directories` and `old-name-outlasts-the-new-beside-a-mount`. `mounts-beneath-both-exchanged-directories` is expected to fail.
+
+**Cost.** Each notice of a move reads the table of mounts.

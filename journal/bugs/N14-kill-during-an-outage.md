@@ -11,8 +11,11 @@ We first looked for SIGKILL alone, since Linux turns other fatal signals into th
 
 A `write` is one transaction, which is dropped if it has yet to run (`kill-a-writer-during-an-outage`).
 
-**What isn't.** Any other change that the node has already been sent. Answered early, it could be made after the changes of the program's successor; dropped halfway, it could leave the kernel a wrong size. It needs the node to fail a transaction that hasn't begun.
-Nor are `open` once its path has been followed, `syncfs`, page faults, and callers that the mount can't see. `df` still waits, since it asks for the root's attributes, but it can be killed.
+Other changes of names and attributes are dropped likewise, but only until their transaction has run (`node/txn/unmade.rs`). Answered early, a change could be made after those of the program's successor.
+`syncfs` goes on without its caller, and leaves any loss for the next to report. `lseek` is dropped.
 
-**Tests.** The trials `kill-during-an-outage` and `kill-readers-during-an-outage`. `kill-a-change-during-an-outage` and `kill-a-syncfs-during-an-outage` are expected to fail.
-A trial with `ftruncate` passed, probably because the kernel first reads an attribute, and that request can be killed.
+**What isn't.** A change that has been made, and waits to be told or committed. `fallocate` and copies, which take several steps. `open` once its path has been followed, and page faults.
+By reading, an append to a file that is open for reading waits in the kernel, for the lock by which the warden holds it back. A caller that the mount can't see has no signals to look at, and `INTERRUPT` alone would fail programs that handle them.
+`df` still waits, since it asks for the root's attributes, but it can be killed.
+
+**Tests.** The trials `kill-during-an-outage`, `kill-readers-during-an-outage`, `kill-a-change-during-an-outage`, `kill-a-syncfs-during-an-outage`, `kill-a-seek-during-an-outage` and `killed-changes-are-not-made-later`. `kill-an-unseen-caller-during-an-outage` is expected to fail.

@@ -34,13 +34,26 @@ impl Mounted {
         let asked = names.all.lock().iter().find(|(_, (of, _))| *of == dir).map(|(place, _)| place.clone());
         let place = match asked.clone().or_else(|| self.known.place(dir)) {
             Some(place) if asked.is_some() || self.may_have_submounts(dir, &place.1).await => place,
-            _ => return self.follow_move(dir).await,
+            _ => {
+                if let Some(other) = self.mount_bearer_in_the_way_of(dir).await {
+                    self.clone().follow_move(other).await;
+                }
+                return self.follow_move(dir).await;
+            }
         };
         names.all.lock().insert(place.clone(), (dir, Some(until)));
         names.changed.raise();
         let _closed = self.close_gates(gates::OURSELVES, &[(place.0, &place.1)]).await;
         self.clone().follow_move(dir).await;
         names.all.lock().remove(&place);
+    }
+
+    /// The directory that the kernel has where `dir` now is, if it may have mounts beneath it. After an exchange, whichever is looked up first drops the other.
+    async fn mount_bearer_in_the_way_of(&self, dir: Ino) -> Option<Ino> {
+        self.known.place(dir)?;
+        let now = self.node.whereabouts(dir).await.ok()?;
+        let other = self.known.directory_at(&(now.parent, now.name.clone())).filter(|other| *other != dir)?;
+        self.may_have_submounts(other, &now.name).await.then_some(other)
     }
 
     /// For a lookup that has found nothing.
