@@ -11,7 +11,9 @@ use shoal_format::witness::{Claim, ClaimKind, why_other_line};
 use super::{Labelled, PAUSE};
 use crate::added::{copy_id, may_be_anothers};
 use crate::recover::refuse_old_among;
-use crate::{Access, Device, Error, Progress, Result, Volume, device, is_rbd, is_same, notes, read_signpost};
+use crate::{
+    Access, Device, Disk, Error, Progress, Result, Volume, device, is_rbd, is_same, notes, read_signpost,
+};
 
 /// Several of a leader's beats.
 const BEATS: Duration = Duration::from_secs(1);
@@ -41,7 +43,8 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
         if !rolled_back.is_empty() && first.why_closed().await?.is_none() {
             refuse_disks_in_use(env, &Vec::from_iter(&disks.formers), &claim.kind).await?;
             disks.judge(&rolled_back, claim).await?;
-            return disks.give(env, &rolled_back, claim).await;
+            disks.give(env, &rolled_back, claim).await?;
+            return disks.close_formers(env).await;
         }
     }
 
@@ -56,6 +59,12 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
     refuse_disks_in_use(env, &idle, &claim.kind).await?;
     disks.judge(&further, claim).await?;
     disks.give(env, &further, claim).await?;
+    if is_rbd(first.device.name()) {
+        // A rival, or the former leader, can still have it refused here. They need the former disks until then.
+        first.disk.claim(&first.label, claim).await?;
+        return disks.close_formers(env).await;
+    }
+    disks.close_formers(env).await?;
     first.disk.claim(&first.label, claim).await
 }
 
@@ -151,23 +160,27 @@ impl Disks {
         refuse_old_among(&Volume::new(chain.collect(), 0)).await.map(drop)
     }
 
-    /// Gives it to them, and closes the disks that they replace. A server that isn't told of a move would use those.
-    /// Some may be out of reach, or at an address that only that server knows, so the first disk also notes which were taken.
+    /// Gives it to them, and has the first disk note which were taken. A disk that they replace may be out of reach, or
+    /// at an address that only some server knows.
     async fn give(&self, env: &Env, further: &[&Labelled], claim: &Claim) -> Result<()> {
         // In order, so that a claim which loses the first of them to a rival takes no other.
         for it in further {
             it.disk.claim(&it.label, claim).await?;
         }
-        let open_anew = async |it: &Labelled| device(env, it.device.name()).open(Access::Observer).await;
         let (first, mut progress) = (&self.chain[0], vec![Progress::default(); self.chain.len()]);
         for it in self.chain[1..].iter().filter(|it| !it.is_removed()) {
-            progress[it.label.index] = open_anew(it).await?.progress();
+            progress[it.label.index] = open_anew(env, it).await?.progress();
         }
-        first.disk.note_of_claim(Some(notes::of_claim(&*first.disk, &first.label, progress).await?)).await?;
+        let note = notes::of_claim(&*first.disk, &first.label, progress).await?;
+        first.disk.note_of_claim(Some(note)).await.map(drop)
+    }
+
+    /// A server that isn't told of a move would use them.
+    async fn close_formers(&self, env: &Env) -> Result<()> {
         for former in &self.formers {
-            let claimed = open_anew(&self.chain[former.label.index]).await?;
+            let claimed = open_anew(env, &self.chain[former.label.index]).await?;
             let closing = async {
-                match open_anew(former).await {
+                match open_anew(env, former).await {
                     Ok(other) if !is_same(&*claimed, &*other).await? => former.disk.close().await,
                     // Or it is closed already.
                     _ => Ok(()),
@@ -180,6 +193,10 @@ impl Disks {
         }
         Ok(())
     }
+}
+
+async fn open_anew(env: &Env, it: &Labelled) -> Result<Arc<dyn Disk>> {
+    device(env, it.device.name()).open(Access::Observer).await
 }
 
 /// Nobody leads the first disk yet, so a disk that is led belongs with another.
