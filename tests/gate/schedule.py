@@ -1,4 +1,4 @@
-"""The queue: longest first, each job on cores that no other has."""
+"""The queue: the quick jobs first and then the longest, each on cores that no other has."""
 
 import contextlib
 import os
@@ -13,6 +13,8 @@ from .job import ROOT, Job
 
 # For tests/isolated to give up on a test that won't stop, and to clean up.
 GRACE = 240
+# Most tests take no more seconds than this, so most failures show in the first minutes.
+QUICK = 8
 
 
 @dataclass
@@ -72,7 +74,8 @@ def is_memory_short() -> bool:
 def run(jobs: list[Job], cores_each: int | None) -> list[Outcome]:
     table, free = times.read(), sorted(os.sched_getaffinity(0))
     total = len(free)
-    waiting = sorted(jobs, key=lambda job: times.line_of(job, table).seconds)
+    seconds = {job.name: times.line_of(job, table).seconds for job in jobs}
+    waiting = sorted(jobs, key=lambda job: (seconds[job.name] <= QUICK, seconds[job.name]))
     running: list[Running] = []
     outcomes = []
     try:
