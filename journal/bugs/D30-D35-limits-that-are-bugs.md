@@ -15,3 +15,13 @@ The manual called these limits. Each now has a trial that is expected to fail. N
 
 The leader now syncs its note before it acknowledges a batch, beside the receipt's flush. It is on the roster, and every member must vouch, so its note alone is enough. The test is `a_leaders_last_note_outlasts_a_loss_of_power`.
 Each sync waits for one flush of the leader's own disk. A leader steps aside if that takes 5 s.
+
+## What a fix of D34 would take
+
+These were weighed by reading the code, and none was built.
+
+| Option | What it lacks |
+|---|---|
+| Set the range aside in the node's own space, as for a mapping's holes | It ends with the last close, and other nodes' writes can't use it. So `fallocate -l` followed by a writer gains nothing |
+| Write zeros, and let an overwrite borrow from the reserve | `fallocate` would take as long as writing, and `FALLOC_FL_KEEP_SIZE` would leave sectors past the end. A snapshot keeps the old sectors, so the write can still fail |
+| Record the reserved bytes in the inode and the totals, and count them as owed | It is the whole fix, and new stored data. So it needs a feature, a kind of grant that may use those bytes, and the checker |

@@ -7,3 +7,10 @@
 **Fix.** A directory's mover now finds a silent node's links by [locks on places](../decisions/commits-in-the-order-of-calls.md#places). So only the first eight of a series wait.
 
 **Test.** `hard-linked-copies`, unchanged. `keep_moving` in `sim/order.rs` demands that the twentieth move takes no time.
+
+**Measured** on four cores of a crowded machine, 1,500 calls each, with a development build beside the released 0.2.0:
+
+| | 0.2.0, two runs | Before, one run | Now, two runs |
+|---|---|---|---|
+| `mkdir` and `link` | 0.50 and 0.98 ms | 11.0 ms | 0.44 and 0.57 ms |
+| Moving a synced file | 0.39 ms | 1.65 ms | 0.28 and 0.46 ms |

@@ -25,3 +25,5 @@ The command declares its thread by reading an attribute, which takes no permissi
 **Tests.** `snapshot-ends-a-paused-writer-of-the-root`, `chores-spare-a-paused-writer`, `unseen-chores-spare-a-paused-writer`.
 
 **The cost.** A few more calls for each name of the path. `shoal status MOUNT` now waits too if a silent node holds that directory, and names the node. `shoal status` with no mount doesn't.
+
+That second trial once began to fail because `bash` calls `stat` on its working directory as it searches for a command, which `strace` shows. It now has the shell find its commands before the pause, and is otherwise as it was written.
