@@ -12,3 +12,4 @@ The same review found that a sync succeeded if the node had no descriptor left f
 **Test.** `sync-of-another-file-misses-a-store`, for five kinds of sync.
 
 **Cost.** A sync waits for up to 16 MiB of other programs' stores, and makes a few system calls for each file that is mapped through `O_RDWR` and has pages.
+On a crowded machine an `fsync` took 5 ms beside none or one such file, 12 ms beside 100, and 58 ms beside 900.
