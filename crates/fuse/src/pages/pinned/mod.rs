@@ -60,7 +60,7 @@ use crate::warden::Warden;
 
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
-const MOST_SUSPECT_BYTES: u64 = 8 << 20;
+const MOST_SUSPECT_BYTES: u64 = 512 << 10;
 /// For so long a fault waits for a test, if all files together have more than that.
 const FAULT_PATIENCE: Duration = Duration::from_millis(250);
 /// For the whole mount. Beyond it, watches end.
@@ -190,12 +190,14 @@ impl Pins {
         let (pins, twin) = (self.clone(), twin.clone());
         async move {
             if !wanted.is_empty() {
-                let (env, _thread, pins) = (pins.node.env(), pins.threads.acquire().await, pins.clone());
+                let (env, news, _thread) = (pins.node.env(), &pins.news, pins.threads.acquire().await);
+                let pins = pins.clone();
                 let hold = move || {
                     let taken = pins.take_references(ino, &twin, &wanted);
                     pins.try_with(ino, |it| it.hold_written(&wanted, taken));
                 };
                 let _ = env.timeout(REFERENCE_PATIENCE, env.blocking(hold)).await;
+                news.raise();
             }
         }
     }
@@ -341,8 +343,10 @@ impl Pins {
             let spent = self.now() - began;
             self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {
-                let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
-                it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
+                let has_many = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
+                it.is_full(MOST_SUSPECT_BYTES)
+                    || it.count() > 0
+                        && it.tested + if has_many { LONGEST_NAP } else { TEST_INTERVAL } <= began
             };
             if self.with(ino, is_due) == Some(true)
                 && let Ok(_tester) = self.spare_testers.try_acquire()
@@ -355,7 +359,8 @@ impl Pins {
             let nap = before.map_or(LONGEST_NAP, |since| ((self.now() - since) / 16).min(LONGEST_NAP));
             // Looking takes at most a fifth of a processor.
             env.sleep((4 * spent).clamp(SHORTEST_NAP, 10 * LONGEST_NAP)).await;
-            let _ = env.timeout(nap, self.news.when(|| newest() != before)).await;
+            let is_full = || self.with(ino, |it| it.is_full(MOST_SUSPECT_BYTES)) == Some(true);
+            let _ = env.timeout(nap, self.news.when(|| newest() != before || is_full())).await;
             let mut files = self.files.lock();
             if files[&ino].is_idle() {
                 return drop(files.remove(&ino));

@@ -99,6 +99,11 @@ impl Suspects {
         self.pages.values().filter(|it| !it.is_doubted).count()
     }
 
+    /// Whether those take so many bytes, and a test could begin.
+    pub fn is_full(&self, bytes: u64) -> bool {
+        self.drops == 0 && self.untested() as u64 * page_size() >= bytes
+    }
+
     pub fn has_pages(&self) -> bool {
         !(self.pages.is_empty() && self.reread.is_empty() && self.watches.is_empty())
     }
