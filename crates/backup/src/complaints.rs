@@ -14,6 +14,11 @@ pub fn is_lack_of_room(kind: ErrorKind) -> bool {
     matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+/// `EIO`, whether the kernel gave it, or the mount with words of its own.
+pub fn is_of_damage(error: &io::Error) -> bool {
+    error.kind() == io::Error::from(rustix::io::Errno::IO).kind()
+}
+
 impl Complaints {
     pub fn add(&mut self, path: &[u8], error: &io::Error) {
         let (names, count) = self.0.entry((error.kind(), error.to_string())).or_default();

@@ -18,7 +18,7 @@ use rustix::fs::{CWD, FileType, Mode, SeekFrom};
 use rustix::io::Errno;
 use shoal_format::Ino;
 
-use crate::complaints::Complaints;
+use crate::complaints::{Complaints, is_of_damage};
 use crate::exceptions::{Exceptions, Reason};
 use crate::kept_attributes::is_keeper;
 use crate::marker::Marker;
@@ -43,11 +43,18 @@ pub struct Copier<'a> {
     pub known: Exceptions,
     pub found: Mutex<Exceptions>,
     pub complaints: Mutex<Complaints>,
-    /// The files with several names, which are left until all directories are there. Each says whether it is suspect.
-    linked: Mutex<BTreeMap<Ino, bool>>,
+    /// The files with several names, which are left until all directories are there.
+    linked: Mutex<BTreeMap<Ino, Linked>>,
     /// What the snapshot lacks, to be removed with all beneath it.
     pub surplus: Mutex<Vec<Vec<u8>>>,
     unfinished_directories: Mutex<BTreeSet<Vec<u8>>>,
+}
+
+#[derive(Default)]
+struct Linked {
+    is_suspect: bool,
+    /// Those of its names that have been met.
+    paths: Vec<Vec<u8>>,
 }
 
 pub fn at(path: &[u8]) -> impl Fn(io::Error) -> io::Error {
@@ -196,8 +203,10 @@ impl<'a> Copier<'a> {
                 None => place.make_directory().map(drop),
             }
         } else if original.status.nlink() > 1 {
-            *self.linked.lock().entry(Ino(original.status.ino())).or_default() |=
-                is_suspect && copy.is_some();
+            let all = &mut *self.linked.lock();
+            let linked = all.entry(Ino(original.status.ino())).or_default();
+            linked.is_suspect |= is_suspect && copy.is_some();
+            linked.paths.push(path.into());
             Ok(())
         } else {
             self.put_names(&[path], original, is_suspect)
@@ -207,17 +216,26 @@ impl<'a> Copier<'a> {
     /// Does what [`Copier::put`] has left.
     pub fn put_linked(&self) -> io::Result<()> {
         let linked = std::mem::take(&mut *self.linked.lock());
-        let files = paths_of(&self.original.top()?, linked.keys().copied())?;
-        if files.len() != linked.len() {
-            return Err(io::Error::other("the mount didn't give the names of all files with hard links"));
-        }
-        files.par_iter().try_for_each(|(ino, paths)| {
+        let top = self.original.top()?;
+        // Damage to one file's directory fails the search for all. Each is then asked for by itself.
+        let files = paths_of(&top, linked.keys().copied()).unwrap_or_default();
+        linked.par_iter().try_for_each(|(ino, Linked { is_suspect, paths: met })| {
+            let paths = self.attempt(&met[0], || match files.get(ino) {
+                Some(paths) => Ok(paths.clone()),
+                None => paths_of(&top, [*ino])
+                    .map_err(|error| if is_of_damage(&error) { Errno::IO.into() } else { error })?
+                    .remove(ino)
+                    .ok_or(io::Error::other("the mount didn't give its names")),
+            })?;
+            if paths.is_empty() {
+                met[1..].iter().for_each(|path| self.note(path, Reason::Unfinished));
+            }
             let paths =
                 Vec::from_iter(paths.iter().map(Vec::as_slice).filter(|path| !self.is_excepted(path)));
             let Some((first, others)) = paths.split_first() else { return Ok(()) };
             paths.iter().for_each(|path| self.finish_later(split(path).0));
             if !self.attempt(first, || {
-                self.put_names(&paths, &self.original.at(first)?, linked[ino]).map(|()| true)
+                self.put_names(&paths, &self.original.at(first)?, *is_suspect).map(|()| true)
             })? {
                 others.iter().for_each(|path| self.note(path, Reason::Unfinished));
             }

@@ -6,6 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use shoal_format::CommitNo;
+use shoal_format::features::{FLAGS, REPAIR};
 use shoal_format::status::Status;
 
 use crate::tree::Time;
@@ -14,9 +15,9 @@ use crate::tree::Time;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct History {
     pub time: Time,
-    /// For how long the leader had led.
-    #[serde(skip)]
-    led_s: f64,
+    /// Which leader led, or 0 if it or the mount didn't say. Then repairs weren't counted either.
+    #[serde(default)]
+    lead: u64,
     /// Some file has been made immutable.
     #[serde(skip)]
     pub has_flags: bool,
@@ -28,25 +29,27 @@ pub struct History {
 impl History {
     pub fn now(status: &Status) -> Self {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let has = |feature: &str| status.features.iter().any(|name| name == feature);
         Self {
             time: (time.as_secs() as i64, time.subsec_nanos().into()),
-            led_s: status.led_s,
-            has_flags: status.features.iter().any(|name| name == shoal_format::features::FLAGS),
+            lead: status.lineage.0.lead,
+            has_flags: has(FLAGS),
             last_commit: status.last_commit,
-            repairs: status.lineage.0.repairs,
+            repairs: status.lineage.0.repairs + u64::from(has(REPAIR)),
             is_damaged: status.damage.iter().any(|damage| !damage.is_of_data()),
         }
     }
 
     /// A repair is counted as it begins, and the damage is listed until it ends.
     pub fn is_repaired_since(&self, earlier: Option<&Self>) -> bool {
-        self.is_damaged || earlier.map_or(self.repairs > 0, |it| it.is_damaged || it.repairs != self.repairs)
+        let counted = earlier.filter(|it| it.lead != 0 && self.lead != 0);
+        self.is_damaged
+            || earlier.is_some_and(|it| it.is_damaged)
+            || self.repairs != counted.map_or(0, |it| it.repairs)
     }
 
     /// For a volume that no longer has the snapshot of `earlier`. Not every restore takes a claim, but each has a new leader.
     pub fn may_be_restored_since(&self, earlier: Option<&Self>) -> bool {
-        let Some(earlier) = earlier else { return true };
-        let seconds = (self.time.0 - earlier.time.0) as f64 + (self.time.1 - earlier.time.1) as f64 / 1e9;
-        self.last_commit < earlier.last_commit || self.led_s < seconds
+        earlier.is_none_or(|it| self.lead == 0 || self.lead != it.lead || self.last_commit < it.last_commit)
     }
 }

@@ -199,6 +199,14 @@ impl Marker {
         })
     }
 
+    /// All that has changed since the latest attempt ended counts as its work too.
+    pub fn prolong_attempt(&mut self, copy: &Tree) -> io::Result<()> {
+        let now = self.next_tick(copy)?;
+        copy.sync()?;
+        self.synced[0].1 = now;
+        self.save(copy).map(drop)
+    }
+
     /// An attempt that was killed hasn't said when it ended. So all that has changed since its run began counts as its work.
     pub fn own_unfinished_run(&mut self, copy: &Tree) -> io::Result<()> {
         if let Some(run) = &self.run {

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::complaints::{Complaints, is_lack_of_room};
+use crate::complaints::{Complaints, is_lack_of_room, is_of_damage};
 use crate::copy::Copier;
 use crate::exceptions::{Exceptions, Reason};
 use crate::marker::{Marker, Run};
@@ -34,7 +34,11 @@ impl Backup<'_> {
             // What it can't do is tried again below, and reported then.
             match self.finish(false) {
                 // It would meet the same obstacle each time.
-                Err(error) if is_lack_of_room(error.kind()) || self.is_stuck_at_a_move(&error) => {
+                Err(error)
+                    if is_lack_of_room(error.kind())
+                        || is_of_damage(&error)
+                        || self.is_stuck_at_a_move(&error) =>
+                {
                     can_go_on = false
                 }
                 outcome => drop(outcome?),
@@ -170,7 +174,11 @@ impl Backup<'_> {
         marker.run = None;
         marker.top_mtime = copier.original.top()?.mtime();
         marker.save(copy)?;
-        staging.tidy(marker.exceptions.as_deref())?;
+        let has_set_aside = staging.tidy(marker.exceptions.as_deref())?;
+        if marker.exceptions.is_none() && staging.remove_former()? || has_set_aside {
+            // Those may have been further names of files that stay, whose `ctime` has then moved.
+            marker.prolong_attempt(copy)?;
+        }
         source.delete_snapshots(marker).map(|()| complaints)
     }
 }

@@ -65,8 +65,11 @@ impl Source {
     fn try_to_open(mount: &Path) -> io::Result<Self> {
         let (top, absolute) = (Tree::open(mount)?.top()?, mount.canonicalize()?);
         let status = shoal_fuse::status(&top.path())?;
-        let identity =
-            Identity { volume: status.volume, copy: status.lineage.0.copy, directory: Ino(top.status.ino()) };
+        let copy = match status.lineage.0 {
+            lineage if lineage.is_known() => lineage.copy,
+            _ => shoal_cluster::copy_of(&top.path()).map_err(io::Error::other)?,
+        };
+        let identity = Identity { volume: status.volume, copy, directory: Ino(top.status.ino()) };
         if shoal_fuse::is_in_snapshots(identity.directory) {
             return Err(io::Error::new(
                 ErrorKind::InvalidInput,
@@ -111,6 +114,7 @@ impl Source {
     pub fn was_known_as(&self, earlier: &Identity, snapshot: &str) -> io::Result<bool> {
         Ok(self.identity.copy.is_some()
             && *earlier == Identity { copy: None, ..self.identity.clone() }
+            && shoal_fuse::status(&self.top.path())?.lineage.0.is_known()
             && shoal_fuse::is_snapshot_of_copy(&self.top.path(), snapshot)?)
     }
 

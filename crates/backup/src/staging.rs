@@ -111,7 +111,9 @@ impl<'a> Staging<'a> {
     }
 
     /// Between runs. It leaves only the lock, the present `list`, and what was set aside or found no place.
-    pub fn tidy(&self, list: Option<&str>) -> io::Result<()> {
+    /// True if it has moved any file.
+    pub fn tidy(&self, list: Option<&str>) -> io::Result<bool> {
+        let mut has_moved = false;
         for name in self.copy.at(&self.path)?.names()? {
             let (place, begins) =
                 (self.copy.place(&join(&self.path, &name))?, |it: &str| name.starts_with(it.as_bytes()));
@@ -120,13 +122,16 @@ impl<'a> Staging<'a> {
             }
             if begins(NEW) || begins(LIST) {
                 place.remove()?;
-            } else if begins(KEPT) {
+                continue;
+            }
+            has_moved = true;
+            if begins(KEPT) {
                 place.move_to(&self.copy.place(unique(".shoal-kept-").as_bytes())?)?;
             } else {
                 self.set_aside(&place)?;
             }
         }
-        Ok(())
+        Ok(has_moved)
     }
 
     pub fn remove(self) -> io::Result<()> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use shoal_check::{Limits, Progress, Report, check_snapshot};
+use shoal_disk::witness::Labelled;
 use shoal_env::{RealHost, Threads};
 use shoal_fuse::HeldSnapshot;
 use shoal_node::Node;
@@ -32,6 +33,16 @@ impl Config {
 /// How the mount that has this directory reaches its volume.
 pub fn config_of(mount: &Path) -> Result<crate::Config> {
     toml::from_slice::<Written>(&shoal_fuse::access_of(mount)?)?.resolve(Path::new("/"))
+}
+
+/// The id of the claimed copy that a mount is of, by the word of its first disk.
+pub fn copy_of(mount: &Path) -> Result<Option<u64>> {
+    let config = config_of(mount)?;
+    if config.copy.is_none() {
+        return Ok(None);
+    }
+    let (_env, devices) = config.connect(Threads::NODE)?;
+    Ok(block_on(Labelled::first(&devices))?.disk.copy().map(|copy| copy.id))
 }
 
 /// For a mount of release 0.2.0, which doesn't say what file describes its bucket.

@@ -83,6 +83,15 @@ pub struct Lineage {
     pub copy: Option<u64>,
     /// How many have begun.
     pub repairs: u64,
+    /// Drawn by each leader, since a copy or a restored volume counts the same terms again. Never 0.
+    pub lead: u64,
+}
+
+impl Lineage {
+    /// Release 0.2.0 says none of it, as the leader or as the mount.
+    pub fn is_known(&self) -> bool {
+        self.lead != 0
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

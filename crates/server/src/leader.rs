@@ -251,6 +251,7 @@ impl Leader {
         });
         let reporter = Arc::new(Reporter {
             remover,
+            lead: env.random().max(1),
             env: env.clone(),
             settings: settings.clone(),
             prompt_volume: prompt_volume.clone(),

@@ -27,6 +27,8 @@ pub struct Reporter {
     pub env: Env,
     pub settings: Settings,
     pub term: Term,
+    /// See [`Lineage::lead`].
+    pub lead: u64,
     pub address: String,
     pub prompt_volume: Volume,
     pub published: view::Reader,
@@ -109,6 +111,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         lineage: shoal_format::release::Since(Lineage {
             copy: reporter.prompt_volume.arbiter().copy().map(|copy| copy.id),
             repairs: published.state.features.repairs(),
+            lead: reporter.lead,
         }),
         volume: format!("{:016x}", SipHasher::new_with_keys(reporter.prompt_volume.id().0, 0).hash(b"")),
         last_commit: catalog.last_commit,

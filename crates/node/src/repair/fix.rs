@@ -16,7 +16,7 @@ use shoal_format::pieces::{self, PIECE_BYTES};
 use shoal_format::quota::{Label, Relabelling};
 use shoal_format::tag::NAMELESS_XATTR;
 use shoal_format::totals::Sums;
-use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr};
+use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr, Timestamp};
 
 use super::survey::{Survey, is_roots_alone};
 use super::{Fate, Finding};
@@ -320,7 +320,12 @@ impl Fixer<'_> {
             if txn.get(&Key::inode(ino))? != before {
                 return Ok(false);
             }
-            let mut file = file.unwrap_or_else(|| blank(txn, ino, FileType::Regular));
+            let mut file = file.unwrap_or_else(|| {
+                // With today's date it would pass for a later version than its backup's.
+                let mut undated = blank(txn, ino, FileType::Regular);
+                undated.mtime = Timestamp(0);
+                undated
+            });
             for old in last_name.into_iter().chain([&Key::entry(found, &name)]) {
                 remove_entry(txn, old, ino)?;
             }
