@@ -18,6 +18,6 @@ So the fix was undone once. They now store to a file that was made immutable whi
 
 **Not chosen.** A write-back that tries again until the disk reads would hold the file's lock for good under lasting damage.
 
-**Test.** The trials `anothers-sync-hides-a-lost-store`, `second-msync-saves-nothing`, `failed-read-undoes-a-store` and `failed-read-undoes-a-store-to-a-last-page`.
+**Test.** The trials `anothers-sync-hides-a-lost-store`, `second-msync-saves-nothing`, `failed-read-undoes-a-store` and `failed-read-undoes-a-store-to-a-last-page`. That one can pass by luck, so `store-to-a-last-page-needs-no-read` forces its case.
 
 **Cost.** If those items alone overfill `item_cache_bytes`, the pages are dropped, and programs fault them in again.
