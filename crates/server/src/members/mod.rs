@@ -217,7 +217,7 @@ pub async fn watch(
     let Members { env, settings, journal, .. } = &*members;
     let turns_given = || journal.ahead(|accounts| accounts.stepped_aside).0;
     let mut outages = Outages::new(settings, turns_given() > 0, env.now());
-    let mut retelling = Retelling::default();
+    let (mut retelling, mut has_had_standby) = (Retelling::default(), false);
     let (mut knocks, patience) = (Knocks::new(env.now()), settings.lease.min(LONGEST_DEAFNESS));
     members.close_inherited_forfeits().await;
     loop {
@@ -233,6 +233,8 @@ pub async fn watch(
         let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
         let now = env.now();
         let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
+        // A link that loses packets soon costs us our helpers too.
+        has_had_standby |= servers > 1;
         outages.note_congestion(members.congestion.lock().is_present(settings.lease, now), now);
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
@@ -247,7 +249,11 @@ pub async fn watch(
             // Some may be cut off from us as well, so that is known only when the lead has come round.
             let has_come_round = own_turn.is_some_and(|ago| ago <= turns.into());
             let may_be_another = usize::from(turns) + 1 < servers || !has_come_round;
-            let may_step_aside = turns == 0 || may_be_another && !outages.has_heard_anyone();
+            // A link that loses packets may be faulty or full. Only another server can show which, so one gets a try.
+            let may_step_aside = match outages.is_congested {
+                true => turns == 0 && has_had_standby,
+                false => turns == 0 || may_be_another && !outages.has_heard_anyone(),
+            };
             if roster.seats.values().any(|seat| !seat.closing) {
                 knocks = Knocks::new(now);
             } else if is_wanted {
@@ -300,20 +306,26 @@ fn judge(
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
-    let is_anyone_missed = !outages.is_congested
-        && unclosed().any(|(_, seat)| outages.silence(seat.last_sign(), now) > with_slack(patience));
+    // On such a link stray bytes get through, but only a heartbeat shows that a node is served.
+    let last_sign = |seat: &Seat| if outages.is_congested { seat.last_heard } else { seat.last_sign() };
+    let is_anyone_missed =
+        unclosed().any(|(_, seat)| outages.silence(last_sign(seat), now) > with_slack(patience));
     // The silence of a node that is evicted, dead or fenced is no sign that we are cut off.
     let counts = |(who, seat): &(&Incarnation, &Seat)| {
         !members.has_evicted(**who) && seat.died.is_none() && !roster.is_forfeiting(**who)
     };
     let open = || unclosed().filter(counts);
-    let is_heard = |seat: &Seat| seat.has_spoken() && now - seat.last_sign() <= patience / 2;
+    let is_heard = |seat: &Seat| seat.has_spoken() && now - last_sign(seat) <= patience / 2;
     // If its machine answers, it isn't we who are cut off. But that passes, so it must not start the turns over.
     let may_be_reached = |(who, seat): &(&Incarnation, &Seat)| {
-        is_heard(seat) || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
+        is_heard(seat)
+            || !outages.is_congested
+                && now - seat.last_heard > settings.lease
+                && members.wardens.lingers(**who, seat)
     };
     let most_are_silent = 2 * open().filter(may_be_reached).count() < open().count();
-    let in_touch = 2 * open().filter(|(_, seat)| is_heard(seat)).count() > open().count();
+    let in_touch =
+        !outages.is_congested && 2 * open().filter(|(_, seat)| is_heard(seat)).count() > open().count();
     if is_anyone_missed && most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }
