@@ -18,7 +18,7 @@ The rule is that the stronger promise stands, unless it can't be kept. Where the
 | 11 | Others wait one lease | H623 is a hang |
 | 12 | A node loses its work only for the listed causes | F309 is a loss |
 | 13 | An outage doesn't count against a node | That holds for as long as the leader lacks a store. A leader that hears no node can't tell that from their deaths, so it closes them after `absence_timeout` |
-| 14 | A silent lock server is replaced after 1 s | The code waits half a lease. **This is not settled** |
+| 14 | A silent lock server is replaced after 1 s | It now is. The code waited half a lease, which is left only for when the leader has just lacked a store itself. A lock server that is starved for a second now costs a move of the locks |
 | 15 | Each release works with the next | It does, and `format.md` now says so |
 | 16 | Deleting always works | No quota stops it. With a snapshot it can't be kept on a full volume, since a deletion then frees nothing and must itself be written |
 | 17 | `ENOSPC` comes at the write | A store to a mapping has no call that could fail. A hole gets its space at the fault. Other pages use the reserve, and **can still fail at `msync`** |

@@ -136,17 +136,18 @@ impl Standby {
     }
 }
 
-/// A lock server reports only once it has heard every disk. So its time begins again after we have lacked one ourselves.
+/// A lock server reports only once it has heard every disk. So its time begins again after we have lacked one ourselves,
+/// and it gets longer, since it may not dial that store again as soon as we did.
 async fn run_out_of_patience(spreader: &Spreader, outbox: &Outbox) {
     let Spreader { env, settings, members, .. } = spreader;
-    let mut since = env.now();
-    while env.now() - since < settings.leader_timeout.max(settings.lease / 2) {
+    let mut deadline = env.now() + settings.leader_timeout;
+    while env.now() < deadline {
         env.sleep(settings.heartbeat / 2).await;
         let mut asking = std::pin::pin!(members.hear_every_disk());
         while env.timeout(settings.heartbeat, &mut asking).await.is_err() {
             // Or it would take our silence for our end.
             outbox.send(&Word::Batch(Default::default()));
-            since = env.now();
+            deadline = env.now() + settings.leader_timeout.max(settings.lease / 2);
         }
     }
 }

@@ -164,6 +164,24 @@ fn a_lock_server_that_fails_in_any_way_holds_up_no_sync_and_costs_others_only_ti
 }
 
 #[test]
+fn a_silent_lock_server_is_replaced_after_the_leaders_timeout_however_long_the_lease() {
+    let settings = Settings { lease: 30 * SECOND, ..always(2).settings };
+    let limit = settings.leader_timeout + 2 * settings.heartbeat;
+    for is_paused in [true, false] {
+        play(0..2, Shape { settings: settings.clone(), ..always(2) }, async |cluster, [_node]| {
+            let [_, standby] = spread(cluster).await;
+            match is_paused {
+                true => cluster.process(standby).strike(Blow::Pause(20 * SECOND)),
+                false => sever(cluster, standby, cluster.stores()),
+            }
+            cluster.world.sleep(limit).await;
+            assert_eq!(cluster.world.count(Mark::LocksTakenBack), 1);
+            cluster.world.heal();
+        });
+    }
+}
+
+#[test]
 fn a_dead_node_is_fenced_for_the_locks_that_a_standby_gave_it() {
     play(0..3, always(3), async |cluster, [writer, reader, _third]| {
         spread(cluster).await;
