@@ -19,6 +19,7 @@ use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner, LockSet};
 use shoal_format::wire::{Call, Reply, Ticket, ToServer};
 
+use crate::link::Answer;
 use crate::lock_budget::Budget;
 use crate::state::{Core, State};
 use crate::{Error, Node, Result};
@@ -81,6 +82,14 @@ impl FileLocks {
     }
 }
 
+async fn unless<T>(interrupt: impl Future<Output = ()>, step: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        done = step => done,
+        () = interrupt => Err(Error::Interrupted),
+    }
+}
+
 /// Room in its user's budget for what a call may add, until that call is over.
 struct Room<'a>(&'a Core, LockOwner);
 
@@ -139,18 +148,12 @@ impl Core {
                     .then(|| state.link.call(Call::FileLock(call.clone()), self.env.now()))?;
                 Some((answer, state.link.last_id()))
             });
-            let (answer, id) = sending.await?;
+            let (answer, id) = unless(&mut interrupt, sending).await?;
             match select(answer, &mut interrupt).await {
                 Either::Left((Ok(reply), _)) => break reply,
                 // We were fenced, holding nothing.
                 Either::Left((Err(Canceled), _)) => {}
-                Either::Right(((), answer)) => {
-                    self.with(|state| {
-                        state.link.gave_up = Some(self.env.now());
-                        state.link.withdraw(id)
-                    });
-                    break answer.await.unwrap_or(Reply::Busy);
-                }
+                Either::Right(((), answer)) => break self.withdraw(id, answer).await,
             }
         };
         let in_the_way = match reply {
@@ -162,6 +165,21 @@ impl Core {
         };
         // The answer may be a deposed leader's.
         self.wait(|state| state.has_lease(self.env.now()).then_some(in_the_way.clone())).await
+    }
+
+    /// Only the leader knows whether the lock was granted meanwhile. If it doesn't say, we hang up, which undoes any such grant.
+    async fn withdraw(&self, id: u64, mut answer: Answer) -> Reply {
+        let patience = self.with(|state| {
+            state.link.gave_up = Some(self.env.now());
+            state.link.withdraw(id);
+            state.lease().min(state.settings.leader_timeout)
+        });
+        if let Ok(reply) = self.env.timeout(patience, &mut answer).await {
+            return reply.unwrap_or(Reply::Busy);
+        }
+        self.with(|state| state.link.must_end = state.link.is_connected());
+        self.signals.link_must_end.raise();
+        answer.await.unwrap_or(Reply::Busy)
     }
 
     async fn lower_mirror(&self, owner: LockOwner) -> Result<()> {

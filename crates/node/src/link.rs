@@ -33,6 +33,8 @@ pub struct Link {
     pub put_off: Option<Instant>,
     /// When a program last stopped waiting for a file lock. It may try again and again, each time too briefly to be noticed.
     pub gave_up: Option<Instant>,
+    /// A program is waiting for this connection to end.
+    pub must_end: bool,
     /// The leader that last welcomed us.
     pub leader: String,
     outbox: Option<Outbox>,
@@ -97,7 +99,7 @@ impl Link {
     }
 
     pub fn disconnect(&mut self) {
-        self.outbox = None;
+        (self.outbox, self.must_end) = (None, false);
         self.lock_servers.end();
         // What a tally says of our stamp holds only on its own connection.
         self.pending.retain(|_, it| !it.withdrawn && !matches!(it.message, ToServer::Tally { .. }));

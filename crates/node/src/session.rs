@@ -247,6 +247,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
         given_up = give_up(core, term) => return given_up,
         unheard = until_unheard(core) => return unheard,
         () = until_cut_from_a_disk(core) => return Ok(()),
+        () = core.signals.link_must_end.when(|| core.state.lock().link.must_end) => return Ok(()),
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = crate::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},

@@ -55,6 +55,7 @@ pub struct Signals {
     pub commit_wanted: Signal,
     pub orphans_wanted: Signal,
     pub removal_news: Signal,
+    pub link_must_end: Signal,
     /// A recall is waiting for time to pass.
     pub alarm: Signal,
     /// Held by the one chore that may ask for space. There can be thousands, and a program's call must not be one among them.
