@@ -18,4 +18,5 @@ Capping the disk's size when it is made would have been simpler. But the host's 
 **Still open.** Another program can take the room that nodes were granted, or the reserve (`host-filled-by-another-program`). A write to granted space can't be refused, since its call has returned.
 The store would have to allocate each grant, the journal and the reserve in advance. That wasn't built: it costs a request for each grant, and holds nothing on a host that copies on write.
 
-An independent test found that the host's reserve leaves out the journal's unwritten part. On a host of 300 MiB, some 1,800 synced deletions after `ENOSPC` stop the store (`deleting-on-a-full-host-stops-the-cluster`).
+**The journal.** An independent test found that the host's reserve left out the journal's unwritten part. On a host of 300 MiB, some 1,800 synced deletions after `ENOSPC` stopped the store (`deleting-on-a-full-host-stops-the-cluster`).
+That part now counts as taken. It would be 128 MiB, so a new volume's journal is sized by its host's room as it is by its disk's size. An older volume on a small host has up to that much less for files.

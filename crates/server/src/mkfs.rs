@@ -18,6 +18,9 @@ use shoal_tree::Builder;
 
 use crate::journal::{Notes, checkpoint};
 
+/// The journal is sized for the room on its host, which may grow. So it is taken to be this much at least.
+const LEAST_HOST: u64 = 256 << 20;
+
 /// The root directory is root's.
 pub async fn mkfs(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> Result<VolumeId> {
     mkfs_for(env, devices, settings, (0, 0)).await
@@ -98,8 +101,10 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
     }
 
     let term = blank.iter().map(|(_, lead)| lead.term).max().unwrap_or_default().next();
+    let on_host = blank[0].0.host_room().await.ok().flatten().map_or(u64::MAX, |room| room.max(LEAST_HOST));
     let journal_bytes =
-        settings.journal_bytes.min(blank[0].0.size() / 32).clamp(64 * SECTOR, 1 << 30) / SECTOR * SECTOR;
+        settings.journal_bytes.min(blank[0].0.size().min(on_host) / 32).clamp(64 * SECTOR, 1 << 30) / SECTOR
+            * SECTOR;
     let volume = VolumeId(env.random());
     let mut disks = Vec::new();
     for (index, (device, (disk, lead))) in devices.iter().zip(&blank).enumerate() {

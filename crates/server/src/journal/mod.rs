@@ -99,6 +99,11 @@ impl Journal {
         journal::max_records(self.ring_bytes)
     }
 
+    /// How much of its two copies has never been written, and so takes no room yet on a sparse disk.
+    pub fn unwritten_bytes(&self) -> u64 {
+        2 * self.ring_bytes.saturating_sub(self.queue.lock().end.0)
+    }
+
     /// Looks at the accounts as they will be, and gives the ticket after which they are so.
     pub fn ahead<T>(&self, look: impl FnOnce(&Accounts) -> T) -> (T, Ticket) {
         let queue = self.queue.lock();

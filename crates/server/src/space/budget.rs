@@ -90,6 +90,10 @@ impl Budget {
 
     /// What can be taken for `need`, and leave enough for all that gives space back to it.
     pub fn spare(&self, need: Need) -> u64 {
+        self.spare_in_volume(need).min(self.spare_on_hosts(need).unwrap_or(u64::MAX))
+    }
+
+    fn spare_in_volume(&self, need: Need) -> u64 {
         let owed = match need {
             // What is freed on a leaving disk can't repay the reserve. The room that was kept for it does.
             Need::Data | Need::Log | Need::Helping => self.owed() + self.kept_for_moving(),
@@ -98,13 +102,14 @@ impl Budget {
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
-        let spare = self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0);
-        let is_for_files = matches!(need, Need::Data | Need::Log | Need::Helping);
-        self.spare_on_hosts().filter(|_| is_for_files).map_or(spare, |on_hosts| on_hosts.min(spare))
+        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
     }
 
-    fn spare_on_hosts(&self) -> Option<u64> {
-        self.host.map(|host| host.room.saturating_sub(self.owed() + host.reserve))
+    /// Deleting gives a host nothing back until it is merged, and so must wait for that too. Its last share is never refused.
+    fn spare_on_hosts(&self, need: Need) -> Option<u64> {
+        let host =
+            self.host.filter(|_| matches!(need, Need::Data | Need::Log | Need::Helping | Need::Deleting))?;
+        Some(host.room.saturating_sub(self.owed() + host.reserve / 16 * need.leaves().0))
     }
 
     /// What files leave for a disk that is being emptied: what is still on it, and room to work in.
@@ -115,7 +120,7 @@ impl Budget {
     /// Whether all that is on a leaving disk fits elsewhere, with the reserve untouched. Files may overrun their share a little.
     pub fn has_room_for_moving(&self) -> bool {
         self.sizes.free >= self.owed() + self.sizes.to_move + self.reserve() + self.reserve() / 8
-            && self.spare_on_hosts().is_none_or(|spare| spare >= self.moving_step())
+            && self.spare_on_hosts(Need::Data).is_none_or(|spare| spare >= self.moving_step())
     }
 
     /// The most that is moved at once.
@@ -189,7 +194,7 @@ impl Budget {
             adding: share(adding.spare(Need::Log)),
             deleting: share(self.spare(self.need_of_deleting())),
             // That is a few bytes, once for a file. Deleting must keep a part of its share even after very many.
-            allows_longer_times: Since(self.spare(Need::Deleting) > self.reserve() / 8),
+            allows_longer_times: Since(self.spare_in_volume(Need::Deleting) > self.reserve() / 8),
         }
     }
 }

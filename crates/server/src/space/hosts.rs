@@ -1,7 +1,7 @@
 //! Keeps a sparse disk from outgrowing the file system that holds it, its *host*. Its store would stop, and all would wait.
 //!
-//! Files get no more than the tightest host has free, less a reserve. That holds whichever disks share a host, and
-//! whichever the space is given out on. Deleting and merging aren't held back, since they give space back.
+//! Files get no more than the tightest host has free, less a reserve and what the journal has yet to fill. That holds whichever disks share a host, and
+//! whichever the space is given out on. Deleting may use half of that reserve, and merging all of it.
 
 use std::sync::Arc;
 
@@ -50,21 +50,20 @@ pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) {
     let (granted, _) = allocator.journal.ahead(|accounts| accounts.granted.bytes());
     // Nothing more is put on a disk that is leaving, and its full host may be why it is.
     let leaving = allocator.leaving();
-    let asks = Vec::from_iter(
-        volume
-            .disks()
-            .enumerate()
-            .filter(|(index, _)| Some(*index) != leaving)
-            .map(|(_, disk)| disk.host_room()),
-    );
-    // A store that has just been put back to the last release refuses the question.
+    let journal = allocator.journal.unwritten_bytes();
+    let staying = volume.disks().enumerate().filter(|(index, _)| Some(*index) != leaving);
+    let asks = Vec::from_iter(staying.map(|(index, disk)| async move {
+        // A store that has just been put back to the last release refuses the question.
+        let room = disk.host_room().await.ok()??;
+        Some(room.saturating_sub(if index == 0 { journal } else { 0 }))
+    }));
     let rooms = join_all(asks).await;
     let sizes = allocator.journal.sizes();
     let (used, hosts) =
         (sizes.volume.saturating_sub(sizes.free + granted), &mut allocator.state.lock().hosts);
     let nominal = (sizes.free + granted).saturating_sub(reserve_of(sizes.volume));
     let shown = hosts.tightest.map_or(0, |host| host.unbacked);
-    hosts.tightest = rooms.into_iter().flatten().flatten().min().map(|room| {
+    hosts.tightest = rooms.into_iter().flatten().min().map(|room| {
         let reserve = reserve_of(used.saturating_add(room));
         let unbacked = unbacked(nominal, room.saturating_sub(reserve), shown);
         Host { room: room.saturating_sub(granted + hosts.spent), reserve, used, unbacked }
