@@ -20,3 +20,6 @@ The store would have to allocate each grant, the journal and the reserve in adva
 
 **The journal.** An independent test found that the host's reserve left out the journal's unwritten part. On a host of 300 MiB, some 1,800 synced deletions after `ENOSPC` stopped the store (`deleting-on-a-full-host-stops-the-cluster`).
 That part now counts as taken. It would be 128 MiB, so a new volume's journal is sized by its host's room as it is by its disk's size. An older volume on a small host has up to that much less for files.
+
+That alone still failed 3 runs of 5. Each synced deletion writes a run, whose space comes back only some 8 s later, and nothing held deleting back. It now waits once half of the host's reserve is gone.
+The host then keeps about 12 MiB free, at 220 synced deletions a second.

@@ -212,7 +212,9 @@ impl Accounts {
             | Record::Scrubbed(_)
             | Record::DiskListed(_) => {}
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},
-            Record::WardenListens { who, .. } | Record::Forfeit { who, .. } => _ = self.open(*who)?,
+            Record::WardenListens { who, .. }
+            | Record::KernelFiles { who, .. }
+            | Record::Forfeit { who, .. } => _ = self.open(*who)?,
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");
                 self.extent.insert(*space);

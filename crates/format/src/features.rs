@@ -36,6 +36,8 @@ pub const FLAGS: &str = "flags";
 pub const KEYS: &str = "keys";
 /// A silent node may [forfeit](crate::forfeit) locks.
 pub const FORFEITS: &str = "forfeits";
+/// Mounts list [what their kernels keep](crate::kernel_files).
+pub const KERNEL_FILES: &str = "kernel_files";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
 /// The volume has had a [repair](crate::repair). Each turns it on again, and its state counts those.
@@ -50,6 +52,7 @@ const KNOWN: &[&str] = &[
     COLD,
     FLAGS,
     FORFEITS,
+    KERNEL_FILES,
     KEYS,
     PARITY,
     RELEASE,
@@ -105,7 +108,7 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [COLD, FORFEITS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
+            [COLD, FORFEITS, KERNEL_FILES, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
                 .map(|name| (name.into(), Bytes::new()))
                 .into(),
             totals,

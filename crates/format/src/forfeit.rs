@@ -9,11 +9,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::lock::Mode;
+use crate::release::Since;
 use crate::wire::News;
 use crate::{CommitNo, Incarnation, KeyRange};
 
 /// The members that are forfeiting locks, each with the token of the record that began it.
 pub type Forfeiting = BTreeMap<Incarnation, u64>;
+
+/// A token has this bit if the member's kernel may still have been answering from its cache. A later leader must ask its warden.
+pub const WHILE_LINGERING: u64 = 1;
 
 /// What such a member's hello says that it holds.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -32,6 +36,8 @@ pub struct Forfeited {
     pub counter: u64,
     pub number: CommitNo,
     pub news: News,
+    /// Its warden has yet to answer, so it can't be closed.
+    pub must_stay: Since<17, bool>,
 }
 
 impl Forfeited {

@@ -23,6 +23,7 @@ pub mod inode;
 pub mod intervals;
 pub mod item;
 pub mod journal;
+pub mod kernel_files;
 pub mod key;
 pub mod ledger;
 pub mod limits;

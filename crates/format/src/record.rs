@@ -164,6 +164,10 @@ pub enum Record {
     Corrected(Correction),
     Keys(crate::machine_keys::KeyChange),
     Removal(crate::removal::Step),
+    KernelFiles {
+        who: Incarnation,
+        list: Arc<crate::kernel_files::KernelFiles>,
+    },
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

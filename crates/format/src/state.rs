@@ -127,6 +127,13 @@ impl State {
         if let Record::Scrubbed(_) = record {
             require!(self.features.has(features::SCRUB), "the volume lacks the feature for scrubbing");
         }
+        if let Record::KernelFiles { list, .. } = record {
+            require!(
+                self.features.has(features::KERNEL_FILES),
+                "the volume lacks the feature for kernels' files"
+            );
+            require!(list.is_sound(), "a kernel's files are too many, or out of order");
+        }
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
@@ -172,8 +179,11 @@ impl State {
             Record::Scrubbed(scrub) => self.features.set_scrub(scrub),
             Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),
             Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
-            Record::Closed { who, .. } => _ = self.wardens.remove(who),
-            Record::StillAway { who, left } if left.is_zero() => _ = self.wardens.remove(who),
+            Record::KernelFiles { who, list } => self.features.set_kernel_files(*who, list),
+            Record::Closed { who, .. } | Record::StillAway { who, left: Duration::ZERO } => {
+                self.wardens.remove(who);
+                self.features.remove_kernel_files(*who);
+            }
             _ => {}
         }
         let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;

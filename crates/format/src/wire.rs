@@ -588,6 +588,8 @@ pub enum Call {
     Totals(crate::totals::Request),
     /// [`Reply::Keys`] of spans with data on the disk that is leaving.
     SpansToMove,
+    /// [`Reply::Done`] once it is durable.
+    KernelFiles(std::sync::Arc<crate::kernel_files::KernelFiles>),
 }
 
 /// What a silent node may lose for another's sake. That one's programs must be waiting for it, and it must reach every store.
@@ -832,6 +834,8 @@ pub struct News {
     pub revoked: crate::release::Since<17, usize>,
     /// The part of `free_bytes` that the file systems beneath sparse disks have no room for.
     pub unbacked_bytes: release::Since<17, u64>,
+    /// The volume has the feature for [`Call::KernelFiles`].
+    pub wants_kernel_files: release::Since<17, bool>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

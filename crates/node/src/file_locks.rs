@@ -215,13 +215,14 @@ impl Node {
                 state.file_locks.held.of(owner, bytes.clone()).any(|it| it.exclusive == exclusive)
             })
         };
+        let interrupt = interrupt.shared();
+        unless(interrupt.clone(), self.list_for_kernel(owner.ino, &[crate::Keeps::Contents])).await?;
         let _room = self.core.make_room(owner, Some(user))?;
         // `flock` lets go before it upgrades, so that two readers who both want to write don't deadlock.
         if owner.family == Family::Flock && exclusive && holds(false) {
             self.unlock(owner, bytes.clone()).await?;
         }
         let taking = async {
-            let interrupt = interrupt.shared();
             for lock in mirror_of(&lock).filter(|_| is_mirrored).into_iter().chain([lock]) {
                 let _mirrors_room =
                     (lock.owner != owner).then(|| self.core.make_room(lock.owner, Some(user))).transpose()?;

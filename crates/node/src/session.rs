@@ -354,6 +354,7 @@ async fn forfeit(core: &Core, forfeited: Forfeited, patience: Duration) -> Resul
         Forfeit::NotYet => {
             Err(no_leader("locks were taken from this node, and its kernel has yet to drop their pages"))
         }
+        Forfeit::Lost => Err(Error::Lost),
         Forfeit::Retire => {
             let greeted = greet(&core.env, &core.volume, 4 * patience, || Purpose::Retire(who)).await;
             match greeted.map_err(no_leader)?.greeting {
@@ -453,6 +454,7 @@ pub async fn keep_house(core: Arc<Core>) {
     futures::join!(
         crate::beats::keep_beating(&core),
         crate::waits::keep_judging(&core),
+        crate::kernel_files::keep_listing(&core),
         tidying,
         expiring,
         lapsing,

@@ -55,6 +55,7 @@ pub struct Signals {
     pub commit_wanted: Signal,
     pub orphans_wanted: Signal,
     pub removal_news: Signal,
+    pub list_wanted: Signal,
     pub link_must_end: Signal,
     /// A recall is waiting for time to pass.
     pub alarm: Signal,
@@ -111,6 +112,7 @@ pub struct State {
     pub file_locks: FileLocks,
     pub programs: Programs,
     pub promises: Promises,
+    pub listing: crate::kernel_files::Listing,
     pub loans: crate::locks::Loans,
     /// Rises whenever a directory may have got a new parent (`fs/ancestors.rs`).
     pub moves: u64,
@@ -185,6 +187,7 @@ impl Core {
                 file_locks: FileLocks::default(),
                 programs: Programs::default(),
                 promises: Promises::default(),
+                listing: Default::default(),
                 loans: Default::default(),
                 moves: 0,
                 notices: Notices::default(),

@@ -148,6 +148,9 @@ impl Backlog {
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
             unbacked_bytes: shoal_format::release::Since(budget.host.map_or(0, |host| host.unbacked)),
+            wants_kernel_files: shoal_format::release::Since(
+                published.state.features.has(shoal_format::features::KERNEL_FILES),
+            ),
             written: self.first_disk.written(),
             is_any_away: !published.state.away.is_empty() || !published.state.forfeiting().is_empty(),
             is_read_only: budget.sizes.is_read_only,

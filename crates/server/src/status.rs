@@ -155,7 +155,8 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
 /// Ours and the lock servers' together.
 fn waits(locks: Report, rounds: &[Round], roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
     let members = &published.state.accounts.members;
-    let seated = roster.seats.iter().filter_map(|(who, seat)| Some((seat.holder?, &members.get(who)?.name)));
+    let holders = roster.seats.iter().flat_map(|(who, seat)| seat.holders().map(move |holder| (holder, who)));
+    let seated = holders.filter_map(|(holder, who)| Some((holder, &members.get(who)?.name)));
     let mut waits = locks.waits(&seated.collect(), now);
     waits.extend(rounds.iter().flat_map(|round| round.waits.clone()));
     let is_idle = |wait: &Wait| wait.wants == Wanted::LastClose;

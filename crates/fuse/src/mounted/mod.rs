@@ -118,6 +118,7 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
+        node.keep_listing_kernel_files();
         if terms.options.nfs {
             node.fold_acls_into_modes();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, New, Node, Result, SetAttr, Side, Use, Using};
+use shoal_node::{Attr, Error, Keeps, New, Node, Result, SetAttr, Side, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -170,6 +170,13 @@ impl Mounted {
         thread: u32,
         locked: Option<Ino>,
     ) -> Result<Option<u32>> {
+        let ways: &[_] = match use_of(handle) {
+            Some(Use::Writing) => &[],
+            Some(Use::Running) => &[Keeps::Contents, Keeps::Program],
+            Some(_) => &[Keeps::Contents, Keeps::Stores],
+            None => &[Keeps::Contents],
+        };
+        Box::pin(self.node.list_for_kernel(ino, ways)).await.inspect_err(|_| self.abandon(ino, handle))?;
         loop {
             let lent = self.twins.lend(self.node.env(), ino, handle, thread).await;
             match lent.inspect_err(|_| self.abandon(ino, handle))? {

@@ -148,6 +148,7 @@ impl State {
             _ => {
                 self.opens.remove(&ino);
                 self.promises.withdraw(ino);
+                self.listing.closed(ino);
                 self.sizes.closed(ino);
                 self.tails.closed(ino);
                 self.own_kernel.closed(ino);

@@ -166,7 +166,9 @@ fn check_name(name: &[u8]) -> Result<()> {
 impl Node {
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         check_name(name)?;
+        let mut _listed = None;
         if is_acl(name) {
+            _listed = Some(Box::pin(self.core.list_for_kernel(ino, &[crate::Keeps::Acls])).await?);
             Box::pin(self.core.wait_for_room_for_acls()).await?;
         }
         let found = self.core.transact(Effect::Reads, |txn| {

@@ -18,10 +18,12 @@ pub enum Forfeit {
     NotYet,
     /// We are to be closed. That may cost nothing.
     Retire,
+    /// Another node has asked for what we had changed, and the leader can't close us until our mount has ended.
+    Lost,
 }
 
 impl State {
-    pub fn forfeit(&mut self, Forfeited { locks, counter, number, news }: Forfeited) -> Forfeit {
+    pub fn forfeit(&mut self, Forfeited { locks, counter, number, news, must_stay }: Forfeited) -> Forfeit {
         self.lease_until = Default::default();
         let state = &mut *Shut::new(self);
         state.end_leases(&range::all());
@@ -37,7 +39,9 @@ impl State {
                     .within(keys)
                     .any(|key| state.promises.pages.has(key.ino, &PageUse::WritingBack))
         };
-        if !has_stake || locks.iter().any(|(keys, _)| is_changed(keys)) {
+        if locks.iter().any(|(keys, _)| is_changed(keys)) {
+            return if must_stay.0 { Forfeit::Lost } else { Forfeit::Retire };
+        } else if !has_stake && !must_stay.0 {
             return Forfeit::Retire;
         }
         let is_done = locks.iter().fold(true, |is_done, (keys, _)| is_done & state.revoke(keys));

@@ -52,6 +52,12 @@ impl Programs {
             .for_each(drop);
     }
 
+    /// Those that are about to start count too.
+    pub fn running(&self) -> impl Iterator<Item = Ino> {
+        let all = self.users.0.keys().chain(self.askers.0.keys());
+        all.filter(|(_, how)| *how == Use::Running).map(|(ino, _)| *ino)
+    }
+
     pub fn note_gap(&mut self) {
         self.idle.clear();
         self.gaps += 1;
@@ -99,12 +105,10 @@ impl Drop for Using {
 impl State {
     /// Before a program starts, and with each heartbeat.
     pub fn tell_of_programs(&mut self) {
-        let Programs { users, askers, told, has_run_any, .. } = &mut self.programs;
-        if !*has_run_any || self.link.protocol() < Some(17) {
+        if !self.programs.has_run_any || self.link.protocol() < Some(17) {
             return;
         }
-        let running = users.0.keys().chain(askers.0.keys()).filter(|(_, how)| *how == Use::Running);
-        let running = Vec::from_iter(running.map(|(ino, _)| *ino));
+        let (running, told) = (Vec::from_iter(self.programs.running()), &mut self.programs.told);
         if told.as_ref() != Some(&running) {
             self.link.send(&ToServer::Running(told.insert(running).clone()));
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
+use shoal_format::kernel_files::KernelFiles;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::wire::ToNode;
@@ -183,15 +184,23 @@ impl Locks {
     /// Gives a new holder, with no connection, that keeps these files exclusively, whoever else has them.
     pub fn stand_in_for_all(&self, inos: &[Ino]) -> Holder {
         let locks = inos.iter().map(|ino| (range::body(*ino), Mode::Exclusive));
-        let locks = Vec::from_iter(locks.filter(|(keys, _)| self.may_hold(keys)));
+        self.enter_with(&Vec::from_iter(locks.filter(|(keys, _)| self.may_hold(keys))))
+    }
+
+    /// The same for any locks.
+    pub fn enter_with(&self, mut left: &[(KeyRange, Mode)]) -> Holder {
         let stand_in = self.with(|state| state.table.enter());
-        let mut left = &locks[..];
         while !left.is_empty() {
             left = self
                 .with(|it| it.table.declare(stand_in, left, |_| false, self.env.now()))
                 .unwrap_or_default();
         }
         stand_in
+    }
+
+    /// Until it departs, `holder` may have any program's lock on a file in its list.
+    pub fn suspect_of_file_locks(&self, holder: Holder, list: Arc<KernelFiles>) {
+        self.with(|state| state.file_locks.suspect(holder, list));
     }
 
     /// The connection has broken.

@@ -184,7 +184,10 @@ impl Locks {
             if table.is_recovering() {
                 tallies.awaits_recovery = true;
                 return answer(if own.is_change { Reply::Busy } else { Reply::Done });
-            } else if !table.has_jointly(holder, dir) {
+            } else if !table.has_jointly(holder, dir)
+                // A stand-in's node may have a stamp here.
+                || !own.is_change && !table.is_settled(&Key::inode(dir).only())
+            {
                 return answer(Reply::Busy);
             }
             let now = tallies.tick();

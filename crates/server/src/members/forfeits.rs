@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use shoal_env::{Mark, Milestone};
 use shoal_format::features::FORFEITS;
-use shoal_format::forfeit::Declaration;
+use shoal_format::forfeit::{Declaration, WHILE_LINGERING};
 use shoal_format::lock::Mode;
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Incarnation, KeyRange};
@@ -32,6 +32,8 @@ pub enum Forfeit {
     UnderWay(u64),
     /// It has given up all that was taken, and no more is. If it falls silent before its welcome, it is closed.
     Ending(u64),
+    /// An earlier leader took locks while its kernel had yet to be cleared. It is closed once that is done.
+    Inherited,
 }
 
 impl Members {
@@ -42,7 +44,7 @@ impl Members {
                 self.lock_servers.are_any() || seat.holder.is_some_and(|holder| self.locks.has_stake(holder))
             }
             Forfeit::Beginning | Forfeit::UnderWay(_) => true,
-            Forfeit::Ending(_) => false,
+            Forfeit::Ending(_) | Forfeit::Inherited => false,
         };
         !seat.undeclared
             && has_stake
@@ -64,7 +66,7 @@ impl Members {
                 self.locks.hang_up(holder);
                 return true;
             }
-            (Forfeit::UnderWay(_), Some(holder)) if !seat.undeclared => {
+            (Forfeit::UnderWay(_) | Forfeit::Inherited, Some(holder)) if !seat.undeclared => {
                 seat.takings += 1;
                 self.locks.take_from(holder);
                 self.lock_servers.take_from(who);
@@ -77,7 +79,8 @@ impl Members {
     /// Refused only if the node has been closed.
     pub(super) async fn begin_forfeit(&self, accused: Accused) -> Result<(), Refusal> {
         let who = accused.who;
-        let token = self.env.random();
+        let is_guarded = self.is_guarded(who);
+        let token = self.env.random() & !WHILE_LINGERING | if is_guarded { WHILE_LINGERING } else { 0 };
         let record = Record::Forfeit { who, token, is_over: false };
         let (counter, ticket) =
             self.journal.enqueue(record, |accounts| accounts.members[&who].counter).await?;
@@ -107,7 +110,7 @@ impl Members {
         };
         let token = match self.with_roster(look) {
             None | Some((Forfeit::No, ..)) => return Ok(Vec::new()),
-            Some((Forfeit::Beginning, ..)) => return Err(too_late()),
+            Some((Forfeit::Beginning | Forfeit::Inherited, ..)) => return Err(too_late()),
             Some((Forfeit::Ending(token), ..)) => token,
             // The locks have moved, so whoever knew what was taken may have gone.
             Some((Forfeit::UnderWay(_), true, _)) => {
@@ -160,7 +163,10 @@ impl Members {
     /// Closes a node that can't carry on without what was taken, or has no need to.
     pub async fn let_retire(self: &Arc<Self>, who: Incarnation) {
         let is_first = self.with_roster(|roster| {
-            let seat = roster.seats.get_mut(&who).filter(|seat| matches!(seat.forfeit, Forfeit::UnderWay(_)));
+            let seat = roster
+                .seats
+                .get_mut(&who)
+                .filter(|seat| matches!(seat.forfeit, Forfeit::UnderWay(_)) && seat.guard.is_none());
             seat.is_some_and(|seat| !std::mem::replace(&mut seat.closing, true))
         });
         if is_first {
@@ -174,7 +180,10 @@ impl Members {
 
     /// An earlier leader took locks from these, and we can't know which. It had seen their leases out.
     pub(super) async fn close_inherited_forfeits(&self) {
-        let inherited = self.published.read().state.forfeiting();
+        let mut inherited = self.published.read().state.forfeiting();
+        self.with_roster(|roster| {
+            inherited.retain(|who, _| roster.seats.get(who).is_none_or(|it| it.forfeit != Forfeit::Inherited))
+        });
         futures::future::join_all(inherited.into_keys().map(|who| self.send_away(who))).await;
     }
 

@@ -5,6 +5,7 @@
 //! may still answer from its cache (`wardens`).
 //!
 //! At first a fence only stops its commits. It forfeits the locks that are needed, and may come back (`forfeits`).
+//! One that has yet to declare its locks to a new leader may have a stand-in for that (`stand_ins`).
 //! It is closed for good only if that won't do, if it has nothing to lose, or if it stays away for too long.
 //!
 //! That goes in this order: it is closed in the journal, which ends its commits; it is fenced
@@ -23,6 +24,7 @@ mod outages;
 mod owed;
 mod retelling;
 mod roster;
+mod stand_ins;
 mod warden_lines;
 mod wardens;
 
@@ -44,6 +46,7 @@ use tracing::warn;
 use self::away::Countdowns;
 pub use self::away::count_down;
 pub use self::commits::Late;
+use self::forfeits::Forfeit;
 use self::knocks::Knocks;
 pub use self::leases::with_slack;
 pub use self::lock_servers::{LockServers, Question};
@@ -239,7 +242,7 @@ pub async fn watch(
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > settings.longest_silence();
-            roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
+            roster.seats.values().filter(is_silent).flat_map(Seat::holders).collect()
         });
         members.locks.tick(silent).await;
         let verdict = members.with_roster(|roster| {
@@ -337,7 +340,8 @@ fn judge(
     let are_keys_needed = pressing(Presses::ForAnyLock).next().is_some();
     let askers = pressing(Presses::ForFileLocks).filter_map(|(_, seat)| seat.holder).collect();
     let (keys, file_locks) = (members.locks.awaited(), members.locks.awaited_for_file_locks(&askers));
-    let (mut silent, mut must_move) = (Vec::new(), false);
+    let (mut silent, mut stood_in, mut must_move) = (Vec::new(), Vec::new(), false);
+    roster.seats.iter_mut().for_each(|(who, seat)| members.look_at_guard(*who, seat));
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let is_among = |awaited: &Awaited| {
             seat.undeclared && awaited.undeclared
@@ -350,6 +354,8 @@ fn judge(
             is_fence_needed || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who));
         let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
+        let lingers = members.wardens.lingers(*who, seat);
+        let may_come_back = silence(seat) <= settings.absence_timeout && seat.forfeit != Forfeit::Inherited;
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
         } else if is_untold && silence(seat) <= settings.absence_timeout {
@@ -366,15 +372,30 @@ fn judge(
             "an operator has evicted it"
         } else if seat.died.is_some() {
             "its process has ended"
-        } else if members.wardens.lingers(*who, seat) {
+        } else if is_needed
+            && is_to_blame
+            && match lingers {
+                true => members.may_stand_in_for(*who, seat) || members.may_guard(*who, seat, silence(seat)),
+                false => {
+                    members.may_stand_in_for(*who, seat)
+                        && may_come_back
+                        && members.wardens.is_connected(*who)
+                }
+            }
+        {
+            match roster.lock_map {
+                Some(_) => {
+                    members.lock_servers.complain("a node is stopped, and others need its locks".into())
+                }
+                None => stood_in.push(members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard)),
+            }
             continue;
-        } else if is_needed && is_to_blame && seat.undeclared {
+        } else if lingers || seat.guard.is_some() {
+            continue;
+        } else if seat.forfeit == Forfeit::Inherited || is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
         } else if is_needed && is_to_blame {
-            if !is_fence_needed
-                && silence(seat) <= settings.absence_timeout
-                && members.is_worth_keeping(*who, seat)
-            {
+            if !is_fence_needed && may_come_back && members.is_worth_keeping(*who, seat) {
                 if members.take_locks(*who, seat) {
                     seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
                     silent.push((members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard), None));
@@ -398,6 +419,8 @@ fn judge(
         };
         silent.push((members.accuse(who, why, now - seat.last_heard), Some(record)));
     }
+    silent
+        .extend(stood_in.into_iter().filter(|it| members.go_on_without(roster, it.who)).map(|it| (it, None)));
     if must_move && roster.lock_map.is_some() {
         members.lock_servers.complain("a node lacks a size whose writer has gone".into());
     } else if must_move {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_env::{Lane, Signal};
+use shoal_format::kernel_files::Keeps;
 use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode, Use};
 use shoal_format::{Incarnation, Ino, Key};
 use tokio::sync::oneshot;
@@ -150,6 +151,9 @@ impl Posted {
         let key = if matches!(self.notice, Notice::Overwriting(_)) { Key::watch } else { Key::open };
         let (openers, now) = (self.members.locks.holders_of(&key(self.ticket.ino)), self.members.env.now());
         let is_opener = |who: &Incarnation, seat: &Seat| match &self.openers {
+            Openers::Here if let Some(list) = &seat.stood_in_with => {
+                list.has(self.ticket.ino, Keeps::Contents)
+            }
             Openers::Here => seat.undeclared || seat.holder.is_some_and(|holder| openers.contains(&holder)),
             Openers::Asked(_) => false,
             Openers::These(openers) => openers.contains(who),
@@ -171,6 +175,9 @@ impl Posted {
                     Notice::Size(_) | Notice::Lost | Notice::Wanted(Use::Writing | Use::Mapping)
                 ) && self.members.wardens.lingers(*who, seat)
                     && !self.members.has_evicted(*who)
+                    && (seat.guard.is_none() || self.members.kernel_files(*who).is_none_or(|list| list.has(self.ticket.ino, Keeps::Contents)))
+                    // A guard keeps its files from others instead.
+                    && !(self.notice == Notice::Lost && (seat.guard.is_some() || self.members.may_stand_in_for(*who, seat)))
             };
             let mut is_lapsed = is_past(|lease| lease) && !lingers();
             let may_write = |holder| roster.lock_map.is_some() || self.members.locks.may_write(holder);

@@ -1,8 +1,11 @@
 //! The open members as the leader knows them from moment to moment: their connections and their leases.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use shoal_env::{Instant, Outbox};
+use shoal_format::forfeit::WHILE_LINGERING;
+use shoal_format::kernel_files::KernelFiles;
 use shoal_format::spread::LockMap;
 use shoal_format::state::State;
 use shoal_format::wire::{Presses, ToNode};
@@ -46,6 +49,9 @@ pub struct Seat {
     /// When its warden reported that.
     pub died: Option<Instant>,
     pub(super) forfeit: Forfeit,
+    /// Its list, if `holder` is a [stand-in](super::stand_ins), and who guards those files.
+    pub(super) stood_in_with: Option<Arc<KernelFiles>>,
+    pub guard: Option<Holder>,
     /// How often the taking of its locks has been begun or taken up again.
     pub takings: u64,
     /// As its heartbeats have said, for `status`.
@@ -71,6 +77,8 @@ impl Seat {
             died: None,
             takings: 0,
             forfeit: Forfeit::No,
+            stood_in_with: None,
+            guard: None,
             has_unsafe_sendfile: false,
             served: None,
             moves_when_due: None,
@@ -79,9 +87,15 @@ impl Seat {
         }
     }
 
+    pub fn holders(&self) -> impl Iterator<Item = Holder> + use<> {
+        self.holder.into_iter().chain(self.guard)
+    }
+
     /// Whether it has got through to this leader, so that [`Seat::last_sign`] is a time when it did.
     pub fn has_spoken(&self) -> bool {
-        self.holder.is_some() || self.long_hellos > 0 || self.last_bytes.is_some()
+        self.holder.is_some() && self.stood_in_with.is_none()
+            || self.long_hellos > 0
+            || self.last_bytes.is_some()
     }
 
     /// When it last showed that it is there. Its heartbeats may be queued behind what did that.
@@ -94,7 +108,13 @@ impl Roster {
     pub fn new(state: &State, settings: &Settings, took_lead: Instant) -> Self {
         let (accounts, forfeiting) = (&state.accounts, state.forfeiting());
         let seat = |(who, _)| {
-            (who, Seat { undeclared: true, closing: forfeiting.contains_key(&who), ..Seat::new(took_lead) })
+            let (closing, forfeit) = match forfeiting.get(&who) {
+                Some(token) if token & WHILE_LINGERING != 0 && state.features.kernel_files(who).is_some() => {
+                    (false, Forfeit::Inherited)
+                }
+                token => (token.is_some(), Forfeit::No),
+            };
+            (who, Seat { undeclared: true, closing, forfeit, ..Seat::new(took_lead) })
         };
         let seats: BTreeMap<_, _> = accounts.open_nodes().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
@@ -131,9 +151,9 @@ impl Roster {
 
     /// Whether `who` may believe that it has locks which were taken.
     pub fn is_forfeiting(&self, who: Incarnation) -> bool {
-        self.seats
-            .get(&who)
-            .is_some_and(|seat| matches!(seat.forfeit, Forfeit::Beginning | Forfeit::UnderWay(_)))
+        self.seats.get(&who).is_some_and(|seat| {
+            matches!(seat.forfeit, Forfeit::Beginning | Forfeit::UnderWay(_) | Forfeit::Inherited)
+        })
     }
 
     /// This hello declares none of them. Nor does a later one, but an earlier one may.
@@ -184,20 +204,38 @@ impl Roster {
         Some(earlier)
     }
 
+    /// Counts `who` as declared, by `holder`, and gives its earlier one.
+    pub(super) fn stand_in(
+        &mut self,
+        who: Incarnation,
+        holder: Holder,
+        list: Arc<KernelFiles>,
+    ) -> Option<Holder> {
+        let seat = self.seats.get_mut(&who)?;
+        self.undeclared -= usize::from(std::mem::take(&mut seat.undeclared));
+        seat.stood_in_with = Some(list);
+        seat.holder.replace(holder).inspect(|earlier| _ = self.outboxes.remove(earlier))
+    }
+
     /// Forgets members that are fenced, and gives their holders.
     pub fn remove(&mut self, fenced: &[Incarnation]) -> Vec<Holder> {
         let seats = Vec::from_iter(fenced.iter().filter_map(|who| self.seats.remove(who)));
         self.undeclared -= seats.iter().filter(|seat| seat.undeclared).count();
-        let holders = Vec::from_iter(seats.iter().filter_map(|seat| seat.holder));
+        let holders = Vec::from_iter(seats.iter().flat_map(Seat::holders));
         holders.iter().for_each(|holder| _ = self.outboxes.remove(holder));
         holders
     }
 
     /// Has every node that was welcomed connect again, under `map`.
     pub fn move_locks(&mut self, map: Option<LockMap>) {
+        // Our own table still has all that such a node has kept and lost.
+        let stays_here = self.lock_map.is_none() && map.is_none();
+        let must_declare = |seat: &Seat| {
+            seat.holder.is_some() && !(stays_here && (seat.stood_in_with.is_some() || seat.guard.is_some()))
+        };
         (self.lock_map, self.moves) = (map, self.moves + 1);
         self.outboxes.values().for_each(|outbox| outbox.send(&ToNode::LocksMoved));
-        self.seats.values_mut().for_each(|seat| seat.undeclared |= seat.holder.is_some());
+        self.seats.values_mut().for_each(|seat| seat.undeclared |= must_declare(seat));
         self.undeclared = self.seats.values().filter(|seat| seat.undeclared).count();
     }
 

@@ -30,6 +30,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shoal_env::{Delivery, Instant, Lane, Outbox, Side, Signal, Stream};
+use shoal_format::kernel_files::Keeps;
 use shoal_format::record::Record;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Purpose};
@@ -157,11 +158,13 @@ impl Members {
 
     /// Whether a file runs as a program on one of these `silent` nodes, or on one that is fenced and may come back.
     pub(super) fn runs_unheard(&self, ino: Ino, silent: &[Incarnation]) -> bool {
-        let runners = Vec::from_iter(
-            self.wardens.running.lock().iter().filter(|(_, inos)| inos.contains(&ino)).map(|(who, _)| *who),
-        );
-        let is_unheard = |who| silent.contains(&who) || self.published.read().state.away.contains_key(&who);
-        runners.into_iter().any(|who| is_unheard(who) && !self.wardens.has_gone(who))
+        let away = Vec::from_iter(self.published.read().state.away.keys().copied());
+        let runs = |who| {
+            let as_told = self.wardens.running.lock().get(&who).map(|inos| inos.contains(&ino));
+            as_told
+                .unwrap_or_else(|| self.kernel_files(who).is_some_and(|list| list.has(ino, Keeps::Program)))
+        };
+        silent.iter().chain(&away).any(|who| runs(*who) && !self.wardens.has_gone(*who))
     }
 
     /// Whether the node has a connection, on which its kernel has acknowledged all that we have sent.
@@ -218,7 +221,8 @@ impl Members {
     async fn grant_respite(&self, who: Incarnation, asked: Duration, outbox: &Outbox) {
         let length = self.settings.lease.min(LONGEST_DEAFNESS) / 2;
         let has_its_locks = |roster: &mut Roster| {
-            roster.seats.get(&who).is_some_and(|seat| !seat.closing) && !roster.is_forfeiting(who)
+            let is_kept = |seat: &Seat| seat.guard.is_some() || !roster.is_forfeiting(who);
+            roster.seats.get(&who).is_some_and(|seat| !seat.closing && is_kept(seat))
         };
         if self.volume.arbiter().confirm_lead().await.is_ok() && self.with_roster(has_its_locks) {
             self.wardens.respites.lock().insert(who, self.env.now() + with_slack(length));

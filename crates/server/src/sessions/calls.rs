@@ -78,6 +78,9 @@ impl Session<'_> {
             Call::SpansToMove => {
                 Ok(Reply::Keys(parts.backlog.spans_to_move.take(&parts.env, &parts.settings, self.who).await))
             }
+            Call::KernelFiles(list) => {
+                parts.journal.append(Record::KernelFiles { who: self.who, list }).await.map(|()| Reply::Done)
+            }
             Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
             Call::ManageSnapshots(request) => {
                 Ok(self.unless_late(|| parts.snapshotter.answer(request.clone())).await)

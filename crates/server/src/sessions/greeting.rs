@@ -10,7 +10,7 @@ use shoal_env::{FrameReader, Mark, Outbox};
 use shoal_format::features::Outdated;
 use shoal_format::forfeit::Forfeited;
 use shoal_format::record::Record;
-use shoal_format::release::{Release, speaking};
+use shoal_format::release::{Release, Since, speaking};
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
 use shoal_format::{Incarnation, Ino, codec};
@@ -159,6 +159,7 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
                     counter,
                     number,
                     news: parts.backlog.news(),
+                    must_stay: Since(parts.members.is_guarded(who)),
                 }),
                 Err(_) => fenced(parts, who).await?,
             }
@@ -287,6 +288,8 @@ async fn welcome(
     let (news, max_commit) = (parts.backlog.news(), parts.journal.max_record() - COMMIT_OVERHEAD);
     parts.members.with_roster(|roster| {
         let (slot, holder) = (slot_if_in_time(roster)?, declaration.holder());
+        // It has given up whatever was asked of it, and has declared the rest.
+        let guard = roster.seats.get(&who).and_then(|seat| seat.guard);
         let earlier = roster.connect(who, holder, attempt, outbox.clone(), parts.env.now());
         let (term, lease) = (parts.term, parts.settings.lease);
         outbox.send(&Greeting::Welcome(Welcome {
@@ -303,6 +306,7 @@ async fn welcome(
             Posted::keep_until_retold(&parts.members, roster, behind);
         }
         declaration.accept(earlier, slot, outbox.clone());
+        parts.locks.depart(guard.as_slice());
         if roster.have_all_declared() {
             parts.locks.end_recovery();
         }

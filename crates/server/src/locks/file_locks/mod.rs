@@ -19,10 +19,12 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner};
+use shoal_format::kernel_files::{Keeps, KernelFiles};
 use shoal_format::status::Wanted;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 
@@ -31,10 +33,14 @@ use super::{Holder, STEPS, Waiting};
 
 /// The locks in a call's way that are looked at, where one isn't enough.
 const BLOCKERS: usize = 256;
+/// Comes before all true owners, and stands for those of a suspect.
+const NOBODY: LockOwner = LockOwner { ino: Ino(0), family: Family::Flock, id: 0 };
 
 #[derive(Default)]
 pub struct FileLocks {
     held: Held,
+    /// Holders that haven't said what they hold. It can be any lock on the files in their lists.
+    suspects: BTreeMap<Holder, Arc<KernelFiles>>,
     /// Calls that are not answered yet, by their tickets, which are in the order of arrival.
     requests: BTreeMap<u64, Request>,
     /// Their tickets by caller and id; by caller and owner's id, for those that wait under `fcntl`; and by blocker.
@@ -128,6 +134,10 @@ impl FileLocks {
         Some(locks)
     }
 
+    pub fn suspect(&mut self, holder: Holder, list: Arc<KernelFiles>) {
+        self.suspects.insert(holder, list);
+    }
+
     pub fn has_any(&self, holder: Holder) -> bool {
         self.held.has_any(holder)
     }
@@ -136,6 +146,9 @@ impl FileLocks {
     pub fn depart(&mut self, gone: &[Holder]) {
         for holder in gone {
             self.callers.remove(holder);
+            if self.suspects.remove(holder).is_some() {
+                self.wake((*holder, NOBODY));
+            }
             self.chores.extend([Chore::DropCalls(*holder), Chore::DropLocks(*holder)]);
         }
         self.catch_up();
@@ -197,9 +210,8 @@ impl FileLocks {
             BTreeSet::from_iter(pairs.filter(|(_, asker)| askers.contains(asker)).map(|it| it.0));
         let limit = self.steps() + STEPS;
         for holder in &(silent & &awaited) {
-            let first = LockOwner { ino: Ino(0), family: Family::Flock, id: 0 };
             let calls =
-                self.by_blocker.range(((*holder, first), 0)..).take_while(|((of, _), _)| of == holder);
+                self.by_blocker.range(((*holder, NOBODY), 0)..).take_while(|((of, _), _)| of == holder);
             let calls = calls.take(STEPS as usize).map(|(_, ticket)| &self.requests[ticket]);
             for call in calls.filter(|call| askers.contains(&call.from)).take_while(|_| self.steps() < limit)
             {
@@ -345,7 +357,14 @@ impl FileLocks {
     fn verdict(&self, request: &Request) -> Verdict {
         let in_the_way = self.in_the_way(request, if request.waits() { 1 } else { BLOCKERS });
         let Some(first) = in_the_way.first().map(|(holder, lock)| (*holder, lock.owner)) else {
-            return Verdict::Answer(Reply::Done);
+            let (LockOwner { ino, .. }, _) = request.call.subject();
+            let may_hold = |list: &KernelFiles| list.has(ino, Keeps::Contents);
+            return match self.suspects.iter().find(|(_, list)| may_hold(list)) {
+                Some((holder, _)) if !matches!(request.call, LockCall::Lower { .. }) => {
+                    Verdict::Wait((*holder, NOBODY))
+                }
+                _ => Verdict::Answer(Reply::Done),
+            };
         };
         if request.waits() {
             let is_doomed = request.blocker.is_none() && self.closes_a_circle(request);
