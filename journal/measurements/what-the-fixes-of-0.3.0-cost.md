@@ -29,3 +29,17 @@ A mount's median sync takes 32 ms where it took 11, and `shoal run` makes 5% few
 | | `d3c2cd8f` | 186, 232, 231 | 65, 57, 57 | 153, 122, 126 | 693, 550, 676 |
 | Library | `0600fe7b` | 460, 563, 560 | 71, 63, 69 | 158, 70, 100 | 352, 324, 147 |
 | | `d3c2cd8f` | 568, 618, 659 | 50, 47, 47 | 60, 65, 58 | 640, 237, 319 |
+
+## Again, against `261d3b1c`
+
+By the same method. This build has the locks on places that order searches (F201), syncs that collect all mappings (F150) and the journal of open files (H623). All 18 runs had right answers and a clean check.
+A mount's median sync takes 38 ms where it took 13, and `shoal run` makes 9% fewer files, by the medians. The third run by library had 130 s of waiting for the host's processors, where the others had under 7.
+
+| Writers | Build | Thousands of files a second | Sync p50, ms | Search p99, ms | Read p99, ms |
+|---|---|---|---|---|---|
+| Mounts | `0600fe7b` | 34, 36, 34 | 14, 12, 13 | 109, 60, 67 | 174, 127, 163 |
+| | `261d3b1c` | 38, 38, 41 | 39, 38, 34 | 81, 96, 70 | 242, 206, 209 |
+| `shoal run` | `0600fe7b` | 187, 227, 215 | 57, 35, 34 | 289, 203, 180 | 626, 387, 460 |
+| | `261d3b1c` | 195, 193, 202 | 52, 52, 50 | 91, 97, 96 | 699, 757, 521 |
+| Library | `0600fe7b` | 512, 515, 515 | 65, 63, 64 | 95, 96, 79 | 227, 207, 176 |
+| | `261d3b1c` | 579, 595, 291 | 49, 47, 141 | 71, 55, 119 | 316, 279, 790 |
