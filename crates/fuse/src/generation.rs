@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use fuser::Generation;
 use shoal_format::{Ino, SnapshotId};
 
-const VARIABLE: &str = "SHOAL_GENERATION";
+pub const VARIABLE: &str = "SHOAL_GENERATION";
 
 static GENERATION: OnceLock<u32> = OnceLock::new();
 

@@ -61,7 +61,8 @@ impl Sentinel {
         let mut shell = Command::new("/bin/sh");
         // In its arguments the script would make it pass for a warden, with `pkill -f`.
         shell.args(["-c", "eval \"$WORK\"", "sentinel"]).stdin(pipe).env_clear().env("WORK", script);
-        shell.envs(std::env::vars_os().filter(|(name, _)| Appenders::TOLD.iter().any(|told| name == told)));
+        let told = || Appenders::TOLD.into_iter().chain([crate::generation::VARIABLE]);
+        shell.envs(std::env::vars_os().filter(|(name, _)| told().any(|told| name == told)));
         // SAFETY: bare system calls are allowed between `fork` and `exec`.
         unsafe {
             shell.pre_exec(move || {
