@@ -14,6 +14,6 @@
 
 **Left.** The timeline stays the same if the witnesses go back with the disk (`handle-opens-another-file-after-a-rollback`), and repeats if one backup is claimed twice beside no witness. A random generation for each mount would cover both, but handles would then differ between nodes, and not outlast a gateway's restart.
 
-**A fix needs no new format.** Each leader would draw a generation for the numbers that it gives out, and journal it before its first grant, under a new feature. Nodes would get the table as they connect, and share it in memory with their wardens, which open files by handle. A snapshot's files would go by the time at which it was made. That has been written, but not tested, so it isn't in this release.
+**A fix needs no new format.** Each leader would draw a generation for the numbers that it gives out, and journal it before its first grant, under a new feature. Nodes would get the table as they connect, and share it in memory with their wardens, which open files by handle. A snapshot's files would go by the time at which it was made. [A patch](../patches/F907.patch) has that. It compiles, but has never been run, so it isn't in this release.
 
 **A hole in the fix.** A review found that the warden which a sentinel starts wasn't told the generation. After a claim it took every file for deleted, and so didn't wait for unseen setters. It is told now (`unseen-setter-and-a-killed-warden-after-a-claim`).
