@@ -140,6 +140,9 @@ impl Backup<'_> {
         let run = self.marker.run.clone().expect("one has begun");
         let changes = self.changes(&run.snapshot)?;
         let before = self.exceptions()?;
+        if changes.is_none() && matches!(before.covering(b"."), Some(Reason::Lost(_))) {
+            staging.keep_all()?;
+        }
         let update = changes.as_deref().map(|changes| Update::new(changes, &before));
         let known = update.as_ref().map_or_else(|| before.clone(), |update| update.carry_over(&before));
         let mut copier = Copier::new(self, source.tree(&run.snapshot)?, known)?;

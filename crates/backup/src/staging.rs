@@ -14,6 +14,7 @@ const LIST: &str = "exceptions-";
 const NEW: &str = "new-";
 const FORMER: &str = "former-";
 const KEPT: &str = "kept-";
+const KEPT_IN_TOP: &str = ".shoal-kept-";
 
 pub struct Staging<'a> {
     copy: &'a Tree,
@@ -106,6 +107,18 @@ impl<'a> Staging<'a> {
         Ok(!names.is_empty())
     }
 
+    /// For a volume that may have lost files. Whatever waits here, or was set aside, may be the last copy of some. It goes
+    /// to a directory in the top, which is closed since those may have come from closed ones.
+    pub fn keep_all(&self) -> io::Result<()> {
+        let (mut names, kept) = (self.copy.at(&self.path)?.names()?, unique(KEPT_IN_TOP).into_bytes());
+        names.retain(|name| ![LOCK, LIST, NEW].iter().any(|own| name.starts_with(own.as_bytes())));
+        for name in names {
+            self.copy.place(&kept)?.make_directory()?;
+            self.copy.place(&join(&self.path, &name))?.move_to(&self.copy.place(&join(&kept, &name))?)?;
+        }
+        Ok(())
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.copy.at(&self.path)?.sync()
     }
@@ -126,7 +139,7 @@ impl<'a> Staging<'a> {
             }
             has_moved = true;
             if begins(KEPT) {
-                place.move_to(&self.copy.place(unique(".shoal-kept-").as_bytes())?)?;
+                place.move_to(&self.copy.place(unique(KEPT_IN_TOP).as_bytes())?)?;
             } else {
                 self.set_aside(&place)?;
             }
