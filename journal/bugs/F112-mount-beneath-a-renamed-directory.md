@@ -9,8 +9,8 @@
 **A first fix** told such lookups that the directory was still there, until this node had followed the rename. It read only the node's own table of mounts, and went by any directory of that name.
 So an old name could work after a third node had seen the new one (F133, found by a review of the code).
 
-**Fix.** Every node keeps paths out of the parents before the rename is made ([the decision](../decisions/cordons-round-moved-directories.md)), whatever is mounted and in whichever namespace. Only a caller that had come in before that is told "still there", which was true during its call.
-If the cordon hasn't held, and the node's own table has a mount beneath that very directory, the lookup gets `EINTR`, after which the kernel keeps the name (`fuse/mounted/submounts.rs`).
+**Fix.** Every node keeps paths out of the parents before the rename is made ([the decision](../decisions/cordons-round-moved-directories.md)), whatever is mounted and in whichever namespace.
+If a lookup crosses it all the same, and the node's own table has a mount beneath that very directory, the lookup gets `EINTR`, after which the kernel keeps the name (`fuse/mounted/submounts.rs`).
 
 After an exchange, a lookup of either name drops the directory that was there. So the one with mounts in the node's own table is moved first.
 

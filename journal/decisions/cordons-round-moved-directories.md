@@ -18,6 +18,8 @@ and waits for those who had passed. The change is then made, the kernels follow,
 
 **A wrong guess.** We thought that holding programs back was enough. `getcwd` still failed 2,966 times in 2 s: the mount's own lookups, which give a dropped name back, crossed the next rename. They now get `EINTR` for a name that a directory has left, which the kernel keeps.
 
+We also went on saying "still there" to callers who had come in before the cordon. A review showed that a late node puts its cordon up after the rename, so that answer was stale again. It is gone.
+
 **Tests.** `working-directory-gone-during-a-remote-rename`, `working-directory-out-of-step`, `foreign-mount-beneath-a-renamed-directory` and `old-name-outlasts-the-new-beside-a-mount`.
 
 **Cost.** One more round trip to every node for each such `rename` or `rmdir`, and the wait of all paths through the parents, for a second if a node is silent. Nodes of 0.2.0 neither announce nor heed a cordon.

@@ -9,7 +9,6 @@ use shoal_env::{Instant, Signal};
 use shoal_format::Ino;
 
 use crate::gates::LONGEST;
-use crate::known::Place;
 
 #[derive(Default)]
 pub struct Cordons {
@@ -25,17 +24,15 @@ struct Tables {
 }
 
 struct Cordon {
-    dir: Ino,
-    places: Vec<Place>,
+    parents: Vec<Ino>,
     until: Instant,
     /// It is put up only once those who waited at the last one have passed, or a busy renamer would starve them.
     is_up: bool,
-    is_breached: bool,
 }
 
 impl Cordon {
     fn is_round(&self, parent: Ino, now: Instant) -> bool {
-        self.is_up && now < self.until && self.places.iter().any(|place| place.0 == parent)
+        self.is_up && now < self.until && self.parents.contains(&parent)
     }
 }
 
@@ -53,10 +50,10 @@ impl Drop for Waiter<'_> {
 }
 
 impl Cordons {
-    pub fn plan(&self, id: u64, dir: Ino, places: Vec<Place>, now: Instant) {
+    pub fn plan(&self, id: u64, parents: Vec<Ino>, now: Instant) {
         let all = &mut self.tables.lock().all;
         all.retain(|_, cordon| now < cordon.until);
-        all.insert(id, Cordon { dir, places, until: now + LONGEST, is_up: false, is_breached: false });
+        all.insert(id, Cordon { parents, until: now + LONGEST, is_up: false });
     }
 
     /// Whether some who have waited there are free to pass, and have yet to.
@@ -82,21 +79,5 @@ impl Cordons {
     pub fn wait_at(&self, parent: Ino) -> Waiter<'_> {
         *self.tables.lock().waiters.entry(parent).or_default() += 1;
         Waiter(self, parent)
-    }
-
-    /// A program is let in all the same.
-    pub fn breach(&self, parent: Ino, now: Instant) {
-        let all = &mut self.tables.lock().all;
-        all.values_mut()
-            .filter(|cordon| cordon.is_round(parent, now))
-            .for_each(|cordon| cordon.is_breached = true);
-    }
-
-    /// Whether all who look up this name came into its parent before `dir` could have left it.
-    pub fn have_held(&self, dir: Ino, place: &Place, now: Instant) -> bool {
-        let has_held = |it: &Cordon| {
-            it.dir == dir && it.places.first() == Some(place) && it.is_round(place.0, now) && !it.is_breached
-        };
-        self.tables.lock().all.values().any(has_held)
     }
 }

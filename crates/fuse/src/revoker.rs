@@ -287,9 +287,9 @@ impl OuterCache for Revoker {
         looking.boxed()
     }
 
-    fn begin_cordon(&self, id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
+    fn begin_cordon(&self, id: u64, places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
         let mounted = self.mounted.get().and_then(Weak::upgrade);
-        OptionFuture::from(mounted.map(|mounted| mounted.begin_cordon(id, dir, places))).map(drop).boxed()
+        OptionFuture::from(mounted.map(|mounted| mounted.begin_cordon(id, places))).map(drop).boxed()
     }
 
     fn end_cordon(&self, id: u64) {

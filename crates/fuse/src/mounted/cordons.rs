@@ -22,8 +22,8 @@ const PATIENCE: Duration = Duration::from_millis(100);
 
 impl Mounted {
     /// Resolves once nobody is on the way to those names.
-    pub fn begin_cordon(self: Arc<Self>, id: u64, dir: Ino, places: Vec<Place>) -> BoxFuture<'static, ()> {
-        self.cordons.plan(id, dir, places.clone(), self.node.env().now());
+    pub fn begin_cordon(self: Arc<Self>, id: u64, places: Vec<Place>) -> BoxFuture<'static, ()> {
+        self.cordons.plan(id, places.iter().map(|place| place.0).collect(), self.node.env().now());
         async move {
             let (env, cordons) = (self.node.env(), &self.cordons);
             let have_passed = || !places.iter().any(|place| cordons.is_letting_in(place.0, env.now()));

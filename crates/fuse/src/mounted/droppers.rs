@@ -33,21 +33,15 @@ impl Mounted {
             // A program may have a lock that the rename needs. Our own passers have none, so they wait for any number of renames.
             let is_let_in = is_ours || since.is_some_and(|since| now - since >= gates::LONGEST);
             if is_let_in && !outside::is_passing(asker.thread) {
-                if !is_ours {
-                    self.cordons.breach(ino, now);
-                }
                 return (answer, None);
             }
             let began = *since.get_or_insert(now);
             let Some(inside) = self.gates.pass(env, ino, asker.thread).await else { continue };
-            if !is_ours && self.cordons.are_round(ino, env.now()) {
-                if !may_breach {
-                    drop(inside);
-                    waiter.get_or_insert_with(|| self.cordons.wait_at(ino));
-                    may_breach = !Box::pin(self.outwait_cordons(asker, ino, began)).await;
-                    continue;
-                }
-                self.cordons.breach(ino, env.now());
+            if !is_ours && !may_breach && self.cordons.are_round(ino, env.now()) {
+                drop(inside);
+                waiter.get_or_insert_with(|| self.cordons.wait_at(ino));
+                may_breach = !Box::pin(self.outwait_cordons(asker, ino, began)).await;
+                continue;
             }
             self.sightings.note_passing(asker, ino);
             return (answer, Some(inside));

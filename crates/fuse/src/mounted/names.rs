@@ -104,7 +104,9 @@ impl Mounted {
             b"." => self.node.find(dir).await,
             b".." => self.node.find(self.node.parent(dir).await?).await,
             _ => match self.retries.lookup(&self.node, thread, dir, name).await {
-                Err(Error::NotFound) => Box::pin(self.find_by_old_name(thread, (dir, name.to_vec()))).await,
+                Err(Error::NotFound) => {
+                    Err(Box::pin(self.refuse_old_name(thread, (dir, name.to_vec()))).await)
+                }
                 found => found,
             },
         }

@@ -1,9 +1,8 @@
 //! Keeps the mounts beneath a directory that another node renames.
 //!
-//! The kernel unmounts them if it asks about the old name, and is told that this has gone. A cordon keeps callers from asking
-//! (`cordons`). One that had come in before it is told that the directory is still there, which was true during its call.
+//! The kernel unmounts them if it asks about the old name, and is told that this has gone. A cordon keeps callers from asking (`cordons`).
 //!
-//! If the cordon hasn't held, neither answer is right. For a mount in our own namespace the caller then gets `EINTR`, after which the
+//! If one asks all the same, "still there" could be stale. For a mount in our own namespace it gets `EINTR`, after which the
 //! kernel keeps the name, and later callers wait until it has followed (`gates`).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_env::{Instant, Signal};
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Result};
+use shoal_node::Error;
 
 use super::Mounted;
 use crate::known::Place;
@@ -56,35 +55,31 @@ impl Mounted {
         self.may_have_submounts(other, &now.name).await.then_some(other)
     }
 
-    /// For a lookup that has found nothing.
-    pub(super) async fn find_by_old_name(&self, thread: u32, place: Place) -> Result<Attr> {
+    /// The error for a lookup that has found nothing.
+    pub(super) async fn refuse_old_name(&self, thread: u32, place: Place) -> Error {
         let (names, env, had) = (&self.old_names, self.node.env(), self.known.directory_at(&place));
         let noticed = || names.all.lock().get(&place).and_then(|(_, until)| *until);
-        if outside::is_calling(thread) {
+        if let Some(dir) = had
+            && self.node.whereabouts(dir).await == Err(Error::NotFound)
+        {
+            return Error::NotFound;
+        } else if outside::is_calling(thread) {
             // Our own threads pass cordons. They need no answer, but to drop a directory that has been removed.
-            let may_drop = match had {
-                Some(dir) => self.node.whereabouts(dir).await != Err(Error::NotFound),
-                None => self.known.was_left(&place),
+            return if had.is_some() || self.known.was_left(&place) {
+                Error::Interrupted
+            } else {
+                Error::NotFound
             };
-            return Err(if may_drop { Error::Interrupted } else { Error::NotFound });
         }
-        if let Some(dir) = had {
-            match self.node.whereabouts(dir).await {
-                Err(Error::NotFound) => return Err(Error::NotFound),
-                Ok(_) if self.cordons.have_held(dir, &place, env.now()) => return self.node.find(dir).await,
-                _ => {}
-            }
-            if noticed().is_none() && self.may_have_submounts(dir, &place.1).await {
-                names.all.lock().entry(place.clone()).or_insert((dir, None));
-                let _ = env.timeout(gates::LONGEST, names.changed.until(noticed)).await;
-                names.all.lock().retain(|other, (_, until)| *other != place || until.is_some());
-            }
+        if let Some(dir) = had
+            && noticed().is_none()
+            && self.may_have_submounts(dir, &place.1).await
+        {
+            names.all.lock().entry(place.clone()).or_insert((dir, None));
+            let _ = env.timeout(gates::LONGEST, names.changed.until(noticed)).await;
+            names.all.lock().retain(|other, (_, until)| *other != place || until.is_some());
         }
-        Err(if noticed().is_some_and(|until| env.now() < until) {
-            Error::Interrupted
-        } else {
-            Error::NotFound
-        })
+        if noticed().is_some_and(|until| env.now() < until) { Error::Interrupted } else { Error::NotFound }
     }
 
     /// Whether this directory, which the kernel has under `name`, is on the way to some mount in our own namespace.
