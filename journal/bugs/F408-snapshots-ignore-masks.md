@@ -16,6 +16,8 @@ That missed a directory that had another name in the snapshot, and a renamer tha
 
 **The table's paths are now followed through the kernel's own names,** as the mount has them (`fuse/mounted/masks.rs`). A step counts only if it has stood still since before the table was read, and no rename of it is left for the kernel to make.
 Otherwise any file with the mask's last name is in doubt, and any directory that the kernel has or just had under that name. A lookup of one waits for up to 3 s, and is then refused; `changes` fails as a search does.
+An independent test found that we had missed another node's rename within one parent: the mount has the new name before the kernel does, and took the mask for one on a file. Such a directory now counts as moving too (`mask-renamed-on-another-node-opens-a-snapshot`).
+It also saw the mount's own lookup unmount a mask, which [cordons](../decisions/cordons-round-moved-directories.md) mended (`snapshot-reader-unmounts-a-mask`).
 We didn't ask the caller's kernel for the mask's parent: a lookup that crosses a rename can unmount the mask.
 
 **Test.** The trials `snapshot-shows-a-covered-directory`, `masks-hold-in-a-snapshot`, `moving-mask-holds-in-a-snapshot`, `moving-mask-of-a-renamed-directory` and `changes-heeds-a-moving-mask`.

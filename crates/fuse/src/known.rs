@@ -44,6 +44,8 @@ struct File {
     former_parents: Vec<Ino>,
     /// Our own renames of it since it was last settled. The kernel makes each when it has the answer, and until then finds it at the old name.
     renames: u32,
+    /// A lookup has found it at another place. The kernel moves it only when that caller next runs.
+    is_arriving: bool,
     /// When it last got a place, or was seen to have arrived there.
     placed: Moment,
     /// We have failed to look it up, and nobody has since.
@@ -54,7 +56,7 @@ struct File {
 
 impl File {
     fn is_on_its_way(&self) -> bool {
-        self.renames > 0 || !self.former_parents.is_empty()
+        self.renames > 0 || self.is_arriving || !self.former_parents.is_empty()
     }
 
     /// Whether the kernel may have had it anywhere but at its place.
@@ -104,6 +106,7 @@ impl Known {
                 parent: None,
                 former_parents: Vec::new(),
                 renames: 0,
+                is_arriving: false,
                 placed: Moment::default(),
                 is_out_of_reach: false,
                 doubts: 0,
@@ -114,6 +117,7 @@ impl Known {
                 if file.renames > 0 && file.former_parents.is_empty() {
                     file.former_parents.extend(file.parent);
                 }
+                file.is_arriving = file.parent.is_some();
                 tables.put(attr.ino, (dir, name.to_vec()));
             }
         }
@@ -282,7 +286,7 @@ impl Known {
         let Some(file) = file else { return false };
         if file.is_on_its_way() {
             now.0 += 1;
-            (file.former_parents, file.renames, file.placed) = (Vec::new(), 0, *now);
+            (file.former_parents, file.renames, file.is_arriving, file.placed) = (Vec::new(), 0, false, *now);
         }
         true
     }
