@@ -40,14 +40,24 @@ fn bit(name: &[u8]) -> u64 {
 }
 
 impl Tables {
+    fn strike_off(&mut self, ino: Ino, (dir, name): Place) {
+        let Some(Directory { found, .. }) = self.directories.get_mut(&dir) else { return };
+        found.entry(name.clone()).and_modify(|files| files.retain(|file| file.ino != ino));
+        if found.get(&name).is_some_and(Vec::is_empty) {
+            found.remove(&name);
+        }
+    }
+
+    fn unplace(&mut self, ino: Ino, place: &Place) {
+        if self.places.get_mut(&ino).is_some_and(|all| all.remove(place) && all.is_empty()) {
+            self.places.remove(&ino);
+        }
+    }
+
     fn clear(&mut self, dir: Ino) {
         for (name, files) in self.directories.remove(&dir).unwrap_or_default().found {
             let place = (dir, name);
-            for file in files {
-                if self.places.get_mut(&file.ino).is_some_and(|all| all.remove(&place) && all.is_empty()) {
-                    self.places.remove(&file.ino);
-                }
-            }
+            files.iter().for_each(|file| self.unplace(file.ino, &place));
         }
     }
 }
@@ -68,6 +78,12 @@ impl Unseen {
     /// Whoever has the directory's lock at this moment will ask for no further change under it.
     pub fn see_lock(&self, dir: Ino) {
         self.0.lock().clear(dir);
+    }
+
+    pub fn forget_place(&self, ino: Ino, place: Place) {
+        let tables = &mut *self.0.lock();
+        tables.unplace(ino, &place);
+        tables.strike_off(ino, place);
     }
 
     /// Under which other names a call may have found this file.
@@ -115,13 +131,7 @@ impl Unseen {
         let gone = forget();
         for ino in &gone {
             tables.clear(*ino);
-            for (dir, name) in tables.places.remove(ino).unwrap_or_default() {
-                let Some(Directory { found, .. }) = tables.directories.get_mut(&dir) else { continue };
-                found.entry(name.clone()).and_modify(|files| files.retain(|file| file.ino != *ino));
-                if found.get(&name).is_some_and(Vec::is_empty) {
-                    found.remove(&name);
-                }
-            }
+            tables.places.remove(ino).into_iter().flatten().for_each(|place| tables.strike_off(*ino, place));
         }
         gone
     }

@@ -80,7 +80,7 @@ impl Mounted {
         loop {
             let found = self.find(0, dir, name).await?;
             let former = self.former_place(found.ino, (dir, name)).await;
-            let Some((former, _)) = former.inspect_err(|_| self.withhold(found.ino))? else {
+            let Some(place @ (former, _)) = former.inspect_err(|_| self.withhold(found.ino))? else {
                 return Ok(found);
             };
             self.withhold(found.ino);
@@ -94,8 +94,15 @@ impl Mounted {
                     locked_since = None;
                     continue;
                 }
+                // With no way to the lock, only time can tell. A `rename` that has the old name looks the new one up meanwhile.
                 Progress::Failed => {
-                    self.forget_names_seen_in(former);
+                    env.sleep(BRIEF).await;
+                    let began = env.now();
+                    while self.moves.longest_wait(env.now()).is_some_and(|wait| wait > env.now() - began) {
+                        env.sleep(PATIENCE).await;
+                    }
+                    self.unseen.forget_place(found.ino, place);
+                    self.lent_names.see_lock(former);
                     return Err(Error::Stale);
                 }
             }
