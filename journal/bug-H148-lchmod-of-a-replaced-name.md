@@ -6,5 +6,6 @@
 `inotify_add_watch` fails likewise, as another independent check found: the kernel checks a permission after the path's end, and makes no second try.
 
 **Fix.** None was tried. A lead: keep the remains of a deleted regular file while the kernel has it, as `fuse/known.rs` does for directories.
+But those would be the attributes of its last lookup, so `fstat` could give an old size in place of an error. Exact ones take keeping each replaced file open until the kernel forgets it, which serves only this node's renames.
 
 **Test.** The trials `lchmod-beside-replacing` and `watch-beside-replacing` are expected to fail.

@@ -6,7 +6,7 @@ mkdir "$own" && mount --make-shared -t tmpfs none "$own" || exit 2
 
 unseen_mount() {
     unseen=$own/${#started[@]} && mkdir "$unseen" || exit 2
-    unshare --pid --kill-child --mount-proc --propagation unchanged "$S" mount "$unseen" --config "$D/shoal.toml" 2> /dev/null &
+    unshare --pid --kill-child --mount-proc --propagation unchanged "${sandbox[@]}" "$S" mount "$unseen" --config "$D/shoal.toml" 2> /dev/null &
     timeout 60 sh -c "until mountpoint -q $unseen; do sleep 0.1; done" || { kill -9 $!; exit 2; }
     started+=($(pgrep -P $!))
     python3 -c $'import os, sys\nwhile True: os.stat(sys.argv[1])' "$unseen/$1" &
