@@ -163,6 +163,11 @@ impl Known {
         self.0.lock().departures.of(place).next().is_some()
     }
 
+    /// Whether the kernel may have yet to move it to its place.
+    pub fn is_on_its_way(&self, ino: Ino) -> bool {
+        self.0.lock().files.get(&ino).is_some_and(File::is_on_its_way)
+    }
+
     pub fn now(&self) -> Moment {
         self.0.lock().now
     }

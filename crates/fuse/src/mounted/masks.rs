@@ -43,7 +43,10 @@ impl Mounted {
             if is_sure || will_do || is_last {
                 return Ok(outcome);
             }
-            // Nothing else tells us that a rename of our kernel's is over.
+            // Nothing else tells us that the kernel has made a move. But a lookup shouldn't cross another node's.
+            let is_free = |(parent, _)| !self.cordons.are_round(parent, env.now());
+            unsteady
+                .retain(|dir| self.known.is_on_its_way(*dir) && self.known.place(*dir).is_none_or(is_free));
             let settling = futures::future::join_all(unsteady.into_iter().map(|dir| self.name_again(dir)));
             let _ = Box::pin(env.timeout(until - env.now().min(until), settling)).await;
             env.sleep(std::mem::replace(&mut pause, SETTLING / 16)).await;
