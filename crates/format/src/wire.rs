@@ -376,8 +376,8 @@ pub enum Notice {
     Pause(Duration),
     /// Ends that early. It gets no answer.
     Resume,
-    /// A directory is about to leave or take these names, each in its parent. Every node keeps paths out of those for a while, and then answers.
-    Cordon { id: u64, places: Vec<(Ino, Vec<u8>)> },
+    /// The directory is about to leave or take these names, each in its parent. Every node keeps paths out of those for a while, and then answers.
+    Cordon { id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)> },
     /// Ends that early.
     EndOfCordon(u64),
 }

@@ -287,7 +287,7 @@ impl OuterCache for Revoker {
         looking.boxed()
     }
 
-    fn begin_cordon(&self, id: u64, places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
+    fn begin_cordon(&self, id: u64, _: Ino, places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
         let mounted = self.mounted.get().and_then(Weak::upgrade);
         OptionFuture::from(mounted.map(|mounted| mounted.begin_cordon(id, places))).map(drop).boxed()
     }

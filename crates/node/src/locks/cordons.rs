@@ -4,10 +4,10 @@
 //! change made could tell another, whose `getcwd` has yet to hear of it. Nothing else rests on a *cordon*, so a slow node isn't waited for.
 
 use std::sync::Weak;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, join};
+use parking_lot::Mutex;
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::wire::{Call, Notice, Ticket};
@@ -41,29 +41,30 @@ impl Drop for Cordon {
 /// For a change of names, which learns only in its transaction whether it needs a cordon.
 #[derive(Default)]
 pub struct Cordoning {
-    is_needed: AtomicBool,
+    needed_for: Mutex<Option<Ino>>,
     cordon: Option<Cordon>,
 }
 
 impl Cordoning {
     /// Comes last in the transaction. If it fails that, [`Self::put_up`] says so.
     pub fn check(&self, txn: &Txn, dirs: Vec<Ino>) -> Step<Vec<Ino>> {
-        let is_needed =
-            self.cordon.is_none() && dirs.iter().any(|dir| txn.state.may_be_known_elsewhere(*dir));
-        self.is_needed.store(is_needed, Relaxed);
-        if is_needed { Err(Error::Retry.into()) } else { Ok(dirs) }
+        let mut needed_for = self.needed_for.lock();
+        *needed_for =
+            dirs.iter().copied().find(|dir| self.cordon.is_none() && txn.state.may_be_known_elsewhere(*dir));
+        if needed_for.is_some() { Err(Error::Retry.into()) } else { Ok(dirs) }
     }
 
     /// True if the transaction needed one, and must run again.
     pub async fn put_up(&mut self, core: &Core, places: &[(Ino, &[u8])]) -> bool {
-        if !std::mem::take(self.is_needed.get_mut()) {
-            return false;
-        }
+        let Some(dir) = self.needed_for.get_mut().take() else { return false };
         let (id, places) =
             (core.env.random(), Vec::from_iter(places.iter().map(|(dir, name)| (*dir, name.to_vec()))));
         let (ours, theirs) = core.with(|state| {
             self.cordon = Some(Cordon(state.core.clone(), id));
-            (state.begin_cordon(id, places.clone()), state.tell_of_cordon(Notice::Cordon { id, places }))
+            (
+                state.begin_cordon(id, dir, places.clone()),
+                state.tell_of_cordon(Notice::Cordon { id, dir, places }),
+            )
         });
         let all = join(OptionFuture::from(ours), OptionFuture::from(theirs));
         let _ = Box::pin(core.env.timeout(PATIENCE, all)).await;
@@ -81,16 +82,16 @@ impl State {
             .then(|| self.link.call(Call::Announce(Ino::VOLUME, notice), self.env.now()))
     }
 
-    fn begin_cordon(&self, id: u64, places: Vec<(Ino, Vec<u8>)>) -> Option<BoxFuture<'static, ()>> {
-        Some(self.promises.cache()?.begin_cordon(id, places))
+    fn begin_cordon(&self, id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)>) -> Option<BoxFuture<'static, ()>> {
+        Some(self.promises.cache()?.begin_cordon(id, dir, places))
     }
 
     pub(super) fn end_cordon(&self, id: u64) {
         self.promises.cache().inspect(|cache| cache.end_cordon(id));
     }
 
-    pub(super) fn heed_cordon(&mut self, ticket: Ticket, id: u64, places: Vec<(Ino, Vec<u8>)>) {
-        let Some(clearing) = self.begin_cordon(id, places) else { return self.note(ticket, false) };
+    pub(super) fn heed_cordon(&mut self, ticket: Ticket, id: u64, dir: Ino, places: Vec<(Ino, Vec<u8>)>) {
+        let Some(clearing) = self.begin_cordon(id, dir, places) else { return self.note(ticket, false) };
         let core = self.core.clone();
         self.env.detach(Lane::Prompt, async move {
             clearing.await;

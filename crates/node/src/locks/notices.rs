@@ -61,7 +61,7 @@ impl State {
             Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),
-            Notice::Cordon { id, places } => return self.heed_cordon(ticket, id, places),
+            Notice::Cordon { id, dir, places } => return self.heed_cordon(ticket, id, dir, places),
             Notice::EndOfCordon(id) => {
                 self.end_cordon(id);
                 false

@@ -28,8 +28,8 @@ pub trait OuterCache: Send {
     /// False if it won't take them in just now.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
 
-    /// Keeps paths out of these directories, in which one is about to leave or take these names. Resolves once none is inside.
-    fn begin_cordon(&self, _id: u64, _places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
+    /// Keeps paths out of these directories, in which `dir` is about to leave or take these names. Resolves once none is inside.
+    fn begin_cordon(&self, _id: u64, _dir: Ino, _places: Vec<(Ino, Vec<u8>)>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
 
