@@ -13,7 +13,8 @@
 **Wrong guesses.** We first took only returns from gaps for congestion. The trial still failed: the first victim's lease was over before enough others had come back. TCP's count of repeats shows the trouble sooner.
 We then counted the sessions that were losing much, and two runs in five failed. What a machine's own queue drops is never counted as a repeat. So a loss is now a packet that was sent and not delivered, all of a node's connections count, and the mean over the nodes decides.
 
-**Not built.** Writers aren't slowed before leases lapse. A node without a lease stops until it has one, which sheds the load.
+**Writers slow down by themselves,** since each waits for its grants and its commits. With 24 nodes on a full link of 2 Mbit/s no lease lapsed, whether the queue held 1,000 packets or 30, of which it dropped an eighth (`overload-slows-writers-before-a-lease-lapses`).
+So no rule was added for that. The trial's first version passed even with the server paused, since the benchmark logged no lapses. It now fails then. A store's full link, and a flood of searches, weren't tried for lapses. A node without a lease stops until it has one, which sheds the load.
 
 **Test.** `full-link-fences-healthy-nodes`.
 

@@ -44,5 +44,5 @@ Changes in limbo are taken out of the model's tree, and a second tree keeps them
 
 - A machine that has died keeps its space and its open files for `absence_timeout`, and appends to those files are announced for as long.
 - Any `stat` of a directory reads its times. So a path through a directory that the node alone was filling ends it. In a busy directory a create elsewhere can too, if the server must ask the node for its stamp.
-- If most nodes are silent the leader steps aside, and they lose their work once a lock is needed. A warden that reported its node as stopped would prevent that for pauses.
+- If most nodes are silent the leader steps aside, and they lose their work once a lock is needed, [unless they are only paused](a-silent-node-across-a-failover.md).
 - Two overloaded clusters once lost a paused node's mount. That wasn't traced. A fence would explain it, but so would a warden whose sweep ran out of time, which is unchanged.

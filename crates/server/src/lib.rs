@@ -178,7 +178,7 @@ impl Server {
                 };
                 let mut winner = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.is_fit_to_lead(), &replaced) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, &mut candidate, || followed.fitness(), &replaced) => won?,
                     unfit = serving => return Err(unfit),
                 };
                 let term = winner.term;

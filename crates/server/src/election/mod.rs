@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 
 use self::bid::{Winner, bid};
 pub use self::heartbeat::Heartbeat;
-pub use self::prober::Prober;
+pub use self::prober::{Fitness, Prober};
 
 /// How many times as long a beat may stand still on a disk other than the first. The leader is then known to be
 /// alive, and if the store has only been away, the leader may take longer to dial it again than we did.
@@ -52,14 +52,14 @@ pub struct Candidate {
 
 /// Waits until the lead is vacant or abandoned, and takes it on the first disk. [`take_other_disks`] comes next.
 ///
-/// `has_copy` says whether we are following the leader's state. `replaced` is told when another server takes the lead.
+/// `replaced` is told when another server takes the lead.
 pub async fn win(
     env: &Env,
     settings: &Settings,
     volume: &Volume,
     address: &str,
     Candidate { prober, stepped_aside, has_seen_led, failed_terms }: &mut Candidate,
-    has_copy: impl Fn() -> bool,
+    fitness: impl Fn() -> Fitness,
     replaced: &Notify,
 ) -> Result<Winner> {
     let interval = settings.heartbeat / 2;
@@ -103,7 +103,7 @@ pub async fn win(
             env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
             return Ok(winner);
         }
-        if let Some(gone) = prober.watch(&**volume.arbiter(), first.lead.clone(), has_copy()).await?
+        if let Some(gone) = prober.watch(&**volume.arbiter(), first.lead.clone(), fitness()).await?
             && let Some(winner) = bid(env, volume, address, &gone, interval).await?
         {
             env.mark(Mark::LeaderFoundGone);

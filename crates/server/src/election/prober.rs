@@ -24,6 +24,15 @@ const SILENT_LOOKS: u32 = 7;
 /// A standby with no copy of a busy leader's state lets one that has a copy go first.
 const YIELDING_LOOKS: u32 = 3;
 
+/// How soon a standby should take the lead, beside the others.
+#[derive(Clone, Copy)]
+pub enum Fitness {
+    HasCopy,
+    LacksCopy,
+    /// A leader has no use for the pages that searches need, and another standby has a copy too.
+    Searching,
+}
+
 pub struct Prober {
     env: Env,
     timeout: Duration,
@@ -73,13 +82,18 @@ impl Prober {
     }
 
     /// Passes the time between two looks at all disks. Gives the lead as last seen if that leader seems to have gone.
-    pub async fn watch(&mut self, first: &dyn Disk, mut lead: Lead, has_copy: bool) -> Result<Option<Lead>> {
+    pub async fn watch(
+        &mut self,
+        first: &dyn Disk,
+        mut lead: Lead,
+        fitness: Fitness,
+    ) -> Result<Option<Lead>> {
         let mut left = self.interval;
         loop {
             let pause = if lead != self.lead {
                 self.note_beat(lead);
                 self.interval / if self.is_busy { 2 } else { 1 }
-            } else if self.has_gone(has_copy) {
+            } else if self.has_gone(fitness) {
                 self.was_reached = false;
                 return Ok(Some(lead));
             } else {
@@ -122,7 +136,7 @@ impl Prober {
     }
 
     /// For a look that has found no new beat.
-    fn has_gone(&mut self, has_copy: bool) -> bool {
+    fn has_gone(&mut self, fitness: Fitness) -> bool {
         self.was_reached |= self.probe.take_if(|probe| probe.is_accepted.get() == Some(&true)).is_some();
         let (looks, is_refused) = self.probe.as_mut().map_or((0, false), |probe| {
             probe.looks += 1;
@@ -134,7 +148,12 @@ impl Prober {
             self.dial();
         }
         let look = self.timeout / LOOKS;
-        let yielding = if self.is_busy && !has_copy { look * YIELDING_LOOKS } else { Duration::ZERO };
+        let yielding = match fitness {
+            // The other may have seen the last beat a whole interval later than we did.
+            Fitness::Searching => self.interval + look * YIELDING_LOOKS,
+            Fitness::LacksCopy if self.is_busy => look * YIELDING_LOOKS,
+            _ => Duration::ZERO,
+        };
         let is_strained = self.env.now() < self.strained_until;
         let patience = (look * SILENT_LOOKS).max(2 * self.longest_stall.lock().0);
         self.still > self.interval + yielding

@@ -27,6 +27,7 @@ use super::freshness::Freshness;
 use super::resident::{self, Estate, Resident};
 use super::{Role, SearchThreads, Searches, siblings};
 use crate::duty::Duty;
+use crate::election::Fitness;
 use crate::view::{Publisher, Reader};
 
 /// Which standbys the leader has chosen to answer searches, as of its last word.
@@ -72,9 +73,14 @@ pub struct Followed {
 type Copy = (Reader, Range<JournalPos>, Term);
 
 impl Followed {
-    /// Whether we should be among the first to take the lead. A leader has no use for the pages that searches need.
-    pub fn is_fit_to_lead(&self) -> bool {
-        !self.is_better_spared.load(Relaxed) && self.latest.try_lock().is_none_or(|copy| copy.is_some())
+    pub fn fitness(&self) -> Fitness {
+        if self.is_better_spared.load(Relaxed) {
+            Fitness::Searching
+        } else if self.latest.try_lock().is_none_or(|copy| copy.is_some()) {
+            Fitness::HasCopy
+        } else {
+            Fitness::LacksCopy
+        }
     }
 
     pub fn take(&self) -> Option<HeadStart> {
