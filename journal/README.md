@@ -599,6 +599,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [A backup moves on, and remembers its exceptions](decisions/backups-with-exceptions.md)
 - [Commits in the order of the calls](decisions/commits-in-the-order-of-calls.md)
 - [Contradictions in the promises](decisions/contradictions-in-the-promises.md)
+- [A silent node across a failover](decisions/a-silent-node-across-a-failover.md)
+- [Keeping paths out while a directory is moved](decisions/cordons-round-moved-directories.md)
 - [Backup, in release 0.2.0](measurements/backup-0.2.0.md)
 - [The main job on one machine, `0600fe7b` against `8380c8e1`](measurements/what-the-fixes-of-0.3.0-cost.md)
 
@@ -635,7 +637,13 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F130: after a failed read, `..` led to a former parent](bugs/F130-failed-read-leads-to-a-former-parent.md)
 - [F131: `chown`, `chmod` and `fallocate` gave `EIO` after they had taken effect](bugs/F131-call-fails-after-taking-effect.md)
 - [F132: `mkdir` gives `ESTALE` beside a node that moves the directory](bugs/F132-mkdir-beside-a-mover.md)
-- [F150: a sync of one file doesn't save stores to another's mapping (open)](bugs/F150-sync-of-another-file.md)
+- [F134: a node panicked after its waiting mount was unmounted](bugs/F134-unmounting-a-waiting-mount.md)
+- [F140: an unseen `stat` gives `ESTALE` beside a directory's sync (open)](bugs/F140-unseen-stat-beside-a-directory-sync.md)
+- [F150: a sync of one file didn't save stores to another's mapping](bugs/F150-sync-of-another-file.md)
+- [F151: a sync fails because something harmless held a dropped page (open)](bugs/F151-held-page-fails-a-sync.md)
+- [F152: beside dirty mapped pages, SIGKILL ended no call during an outage](bugs/F152-kill-beside-held-write-backs.md)
+- [F153: after an outage, a `read` into a mapping returned without its bytes](bugs/F153-read-into-a-mapping-lost-in-an-outage.md)
+- [F154: syncs fail on a node that has no descriptors left (open)](bugs/F154-sync-with-no-descriptors-left.md)
 - [F201: a search saw two nodes' moves out of order](bugs/F201-a-search-saw-moves-out-of-order.md)
 - [F202: a search showed what `chmod` had closed](bugs/F202-a-search-showed-what-chmod-had-closed.md)
 - [F203: `@mtime` missed a busy directory](bugs/F203-a-search-missed-a-busy-directory.md)
@@ -648,7 +656,9 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F210: a full host stopped the cluster](bugs/F210-a-full-host-stopped-the-cluster.md)
 - [F211: a search missed files in a user namespace](bugs/F211-search-in-a-user-namespace.md)
 - [F212: the backlog stopped reads beside a mapping](bugs/F212-backlog-stops-reads.md)
-- [F221: each link into another directory takes a commit (open)](bugs/F221-each-link-takes-a-commit.md)
+- [F221: each link into another directory took a commit](bugs/F221-each-link-takes-a-commit.md)
+- [F230: a search gave a false path beside a busy writer](bugs/F230-a-barrier-outlasted-its-locks.md)
+- [F231 to F233: holes in the fixes of quotas and moves (open)](bugs/F231-holes-in-the-fixes-of-quotas-and-moves.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
 - [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)
@@ -657,8 +667,10 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F306: a node that was back was closed while the disk stalled](bugs/F306-returned-node-closed-in-a-stall.md)
 - [F307: a store's restart ended a paused node](bugs/F307-store-restart-moves-the-locks.md)
 - [F308: a store that only the servers reached cost a node its work](bugs/F308-a-store-that-only-the-servers-reach.md)
-- [F309: a pause ended a mount that had 14 MiB of dirty pages (open)](bugs/F309-pause-with-dirty-pages.md)
-- [F320: a leader on a lossy link no longer steps aside (open)](bugs/F320-a-lossy-leader-stays.md)
+- [F309: a pause ended a mount that had 14 MiB of dirty pages](bugs/F309-pause-with-dirty-pages.md)
+- [F320: a leader on a lossy link no longer stepped aside](bugs/F320-a-lossy-leader-stays.md)
+- [F321: no signal ended a wait for a file lock during an outage](bugs/F321-lock-wait-in-an-outage.md)
+- [F322: the standby that answered searches could take the lead](bugs/F322-the-searching-standby-took-the-lead.md)
 - [F401: a paused node missed a repair, and stopped merging for good](bugs/F401-a-paused-node-misses-a-repair.md)
 - [F402: a snapshot kept damage that had passed](bugs/F402-a-snapshot-keeps-passing-damage.md)
 - [F403: a repair failed after it had let go of the blocks](bugs/F403-a-repair-fails-too-late.md)
@@ -678,7 +690,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F417: a follower missed a store to a mapping](bugs/F417-a-follower-missed-a-mapped-store.md)
 - [F418: a spent quota or a full volume stopped a repair too late](bugs/F418-a-full-volume-stops-a-repair.md)
 - [F419: a repair's list named the wrong `lost+found`](bugs/F419-the-wrong-lost-and-found.md)
-- [F421: a repair ends every follower (open)](bugs/F421-a-repair-ends-followers.md)
+- [F421: a repair ended every follower](bugs/F421-a-repair-ends-followers.md)
+- [F423: `changes` called a released file written, if it was also tagged or renamed](bugs/F423-moved-data-was-called-written.md)
 - [F501: an interrupted backup had neither version of a file](bugs/F501-backup-with-neither-version.md)
 - [F502: a backup of a drill's copy emptied the true backup](bugs/F502-drill-empties-the-backup.md)
 - [F503: a plain backup removed a foreign file](bugs/F503-plain-backup-removes-a-foreign-file.md)
@@ -695,6 +708,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F514: holes in the mended backup](bugs/F514-holes-in-the-new-backup.md)
 - [F516: a backup still dropped some of what a restore had taken](bugs/F516-backup-after-a-restore.md)
 - [F517: holes in the fixes of F516 and F508](bugs/F517-holes-in-keeping-lost-files.md)
+- [F519: a backup disowned a file whose original it once failed to read](bugs/F519-backup-disowned-what-it-could-not-compare.md)
+- [F520: more holes in keeping lost files](bugs/F520-more-holes-in-keeping-lost-files.md)
 - [F601: swapping an added disk at the same address ended every server](bugs/F601-a-new-disk-at-a-removed-disks-address.md)
 - [F602: the volume synced to a store that was started with `--copy`](bugs/F602-the-volume-wrote-to-a-declared-copy.md)
 - [F603: a moved volume went on writing to the former added image](bugs/F603-a-moved-volume-wrote-to-the-former-image.md)
@@ -715,6 +730,9 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F618: half a copy of a device or an image was served](bugs/F618-half-a-copy-was-served.md)
 - [F619: claims that were given at once split a copy](bugs/F619-two-claims-split-a-copy.md)
 - [F620: `shoal up` couldn't restore a backup from before a disk's removal](bugs/F620-up-could-not-restore-from-before-a-removal.md)
+- [F621: `shoal du` panicked if standard error was a closed pipe](bugs/F621-du-panicked-at-a-closed-pipe.md)
+- [F622: a restore just after a revocation admitted the key again](bugs/F622-revocation-not-yet-witnessed.md)
+- [F630: on Ceph a refused claim closed the winner's added image](bugs/F630-a-refused-claim-closed-the-winners-image.md)
 - [F701: `prune` deleted the objects of files that damage had taken](bugs/F701-prune-deletes-what-damage-took.md)
 - [F702: `prune` trusted a version's id](bugs/F702-prune-trusts-a-version-id.md)
 - [F703: `check --data` called a volume clean whose released data was gone](bugs/F703-check-calls-a-lost-object-clean.md)
@@ -725,7 +743,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F708: `stage FILE` needed the right to list its directory](bugs/F708-stage-needs-the-directory.md)
 - [F709: `check` called a volume damaged beside `prune`](bugs/F709-check-beside-prune.md)
 - [F710: trimming a file cost a paused node its own work](bugs/F710-trimming-ended-a-paused-mount.md)
-- [F730: `check` fails on a mount of 0.2.0 that has released files (open)](bugs/F730-check-of-an-old-mount.md)
+- [F730: `check` failed on a mount of 0.2.0 that has released files](bugs/F730-check-of-an-old-mount.md)
 - [F801: Python ended with 0, and without its last sync](bugs/F801-python-skips-its-last-sync.md)
 - [F802: `shoal run` ignored a mount's `sync` option](bugs/F802-run-ignores-sync.md)
 - [F803: rings passed quotas](bugs/F803-rings-pass-quotas.md)
@@ -746,6 +764,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F820: import misread a thousands comma, an address and ten spellings of dates](bugs/F820-import-misreads-more-cells.md)
 - [F823: an outer quota forgot the files of an inner tree that had ended](bugs/F823-outer-quota-forgets-an-inner-tree.md)
 - [F825: a new outer quota took a linked file from an inner tree](bugs/F825-outer-quota-took-a-linked-file.md)
+- [F826: import took a number for an address](bugs/F826-import-took-a-number-for-an-address.md)
+- [F827: import trimmed an exported key](bugs/F827-import-trimmed-an-exported-key.md)
 - [F901: an NFS client's synced rename was undone](bugs/F901-nfs-rename-lost.md)
 - [F902: a lock was reclaimed over another node's update](bugs/F902-nfs-lock-reclaimed.md)
 - [F903: an SMB client's `fsync` succeeded after its writes were lost](bugs/F903-smb-sync-after-lost-writes.md)
@@ -763,17 +783,30 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F922: an NFS client kept old bytes of a file that was dated in the future](bugs/F922-nfs-stale-behind-a-future-mtime.md)
 - [F923: by NFS, a file that couldn't be written couldn't be locked](bugs/F923-nfs-cant-lock-an-unwritable-file.md)
 - [F924: an SMB client was told that a dead mount's files didn't exist](bugs/F924-smb-says-files-are-gone.md)
+- [F925: on a gateway's mount, a program that took both kinds of lock waited for itself](bugs/F925-both-kinds-of-lock-on-a-gateway.md)
 - [F930: by NFS, `.snapshots` was listed as empty](bugs/F930-nfs-listing-of-snapshots.md)
+- [F931: a user's file was read as Ganesha's configuration](bugs/F931-a-users-file-configured-ganesha.md)
+- [F932: two `chmod`s by NFS lifted an ACL's denial](bugs/F932-two-chmods-by-nfs-lifted-a-denial.md)
+- [F933: an SMB client's `flock` ends at another program's `close` (open)](bugs/F933-smb-flock-ends-at-anothers-close.md)
+- [F934: an NFS client's exclusive lock stays shared (open)](bugs/F934-nfs-lock-stays-shared.md)
+- [F935: an NFS client works on under a lock file that it has lost (open)](bugs/F935-nfs-client-under-a-lost-lock-file.md)
+- [F936: an SMB session with a lost lock entered the next mount](bugs/F936-smb-session-entered-a-later-mount.md)
+- [F937: an SMB client opens the former file of a replaced name (open)](bugs/F937-smb-opens-a-replaced-file.md)
+- [F938: a listing by NFS hung beside a new named pipe](bugs/F938-nfs-listing-hung-beside-a-new-pipe.md)
+- [F939: a refused `mv` by SMB deleted its target (partly open)](bugs/F939-smb-refused-rename-deleted-its-target.md)
 - [H601: the status didn't say that a disk is old](bugs/H601-status-beside-an-old-added-disk.md)
 - [H610: without `perf_event_open`, watches never end, and syncs fail (open)](bugs/H610-watches-that-never-end.md)
-- [H623: a node that is stopped with its warden holds up a failover (open)](bugs/H623-a-stopped-node-holds-up-a-failover.md)
+- [H623: a node that was stopped with its warden held up every lock](bugs/H623-a-stopped-node-holds-up-a-failover.md)
+- [H624: an append waits for a detached mount in a sandbox (open)](bugs/H624-a-detached-mount-in-a-sandbox.md)
 - [H660: `ENOSPC` with room free, after a removal](bugs/H660-room-missing-after-a-removal.md)
 - [H661: a full link fenced healthy nodes](bugs/H661-a-full-link-fenced-healthy-nodes.md)
 - [H662: a real-time thread spun on a lesser one](bugs/H662-real-time-thread-spins.md)
+- [K5: `umount` of a mount that has a copy returned without saving (partly open)](bugs/K5-umount-beside-a-copy.md)
 - [L670: damage in a middle level blocks the root, and a repair resets directories (open)](bugs/L670-damage-in-a-middle-level.md)
 - [T1: one change of a directory's group could fail a call twice](bugs/T1-one-change-cost-two-tries.md)
 - [T6: three trials that were loosened](bugs/T6-trials-that-were-loosened.md)
-- [U4: a node released files to a bucket that no other node reads (partly open)](bugs/U4-release-to-another-bucket.md)
+- [U2: an interrupted repair, and a damaged held tree](bugs/U2-interrupted-repairs-and-held-trees.md)
+- [U4: a node released files to a bucket that no other node reads](bugs/U4-release-to-another-bucket.md)
 - [U5: features that turn themselves on before `shoal upgrade` (not shown)](bugs/U5-features-before-an-upgrade.md)
 - [U6: a removal didn't say that it waits for damaged metadata](bugs/U6-a-removal-was-silent-about-damage.md)
 - [U7: a rotten backup is called equal, and a deleted snapshot returns (the first is open)](bugs/U7-rotten-backups-and-returning-snapshots.md)
@@ -784,4 +817,5 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [U18: a copy by NFS or SMB drops or changes tags without a word (open)](bugs/U18-copy-by-nfs-drops-tags.md)
 - [U19: a class of characters found nothing, and `@offline` was text](bugs/U19-classes-in-names-and-offline-as-text.md)
 - [U20: a mutex in a file that two nodes map never wakes its waiter (open)](bugs/U20-a-mutex-on-two-nodes.md)
+- [U21: suspicions that nobody has followed up (open)](bugs/U21-leads-in-the-latest-fixes.md)
 - [W670: `release` didn't always refuse a file that is mapped for writing (partly open)](bugs/W670-release-of-a-mapped-file.md)

@@ -1,0 +1,18 @@
+# U21: suspicions that nobody has followed up (open)
+
+**Found by** independent tests of 0.3.0's fixes. None has a trial, and those marked *read* were never run.
+
+| Area | Suspicion |
+|---|---|
+| H623, *read* | A mount that opens a file every few seconds never shortens its list of the kernel's files. If it is stopped, it may hold up every file |
+| H623, *read* | With such a list, a `flock` on a file that it never opened may end a paused mount after a failover |
+| H623, *read* | An `open` for reading now needs room in the journal, so it may wait while merging is held |
+| F309 | Under servers of 0.2.0, a paused node with 2,000 dirty pages still loses its mount |
+| F150 | With 1,024 descriptors and 32 syncing threads, two runs of four took 150 s to end |
+| Mappings | Reads into mappings beside remapping stalled for one or two leases, with no fault |
+| Disks | A false `data_damaged` was logged once during `remove-disk` |
+| Ceph, *read* | An interrupted `rbd snap rollback` may pass `claim restore` |
+| Backup, *read* | A `cp -a` back that is cut short may replace the kept copy. Long tags on ext4 count as a lack of room, which drops versions that were set aside |
+| Import | `1 234,5` with a plain space, and `,5`, stay text without a word |
+| Mounts | A user's remount dropped the group and the ACL of its mount point |
+| Gateways | SMB gave one `ENOENT` for an existing file as its gateway died. An NFS client waited 94 s for a contended lock |
