@@ -28,8 +28,9 @@ macro_rules! pattern {
         static $name: LazyLock<Regex> = LazyLock::new(|| Regex::new($text).expect("the pattern is sound"));
     };
 }
-pattern!(WITH_COMMA, r"^[+-]?(\d+|[1-9]\d{0,2}(\.\d{3})+)(,\d+([eE][+-]?\d+)?)?$");
+pattern!(WITH_COMMA, r"^[+-]?((\d+|[1-9]\d{0,2}(\.\d{3})+)(,\d+([eE][+-]?\d+)?)?|,\d+)$");
 pattern!(WITH_POINT, r"^[+-]?(\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d+([eE][+-]?\d+)?)?$");
+pattern!(WITH_SPACES, r"^[+\u{2212}-]?[1-9]\d{0,2}( \d{3})+([.,]\d+)?$");
 pattern!(
     DATE,
     r"(?xi)^(
@@ -67,6 +68,8 @@ pub struct Values {
     /// Likewise for one such as `192.168.100.200`, which is an address or a number.
     with_doubtful_address: BTreeMap<usize, (String, u64)>,
     with_address: BTreeSet<usize>,
+    /// Likewise for one such as `12 345`, which is a number or text.
+    with_doubtful_space: BTreeMap<usize, (String, u64)>,
     /// Not counting 0 and -1, which may stand for a missing address.
     with_number: BTreeSet<usize>,
 }
@@ -89,7 +92,7 @@ impl Values {
             ));
         }
         let converted =
-            if text.starts_with(|first: char| first.is_ascii_digit() || "+-\u{2212}".contains(first)) {
+            if text.starts_with(|first: char| first.is_ascii_digit() || "+-,\u{2212}".contains(first)) {
                 self.convert(text, row, column)?
             } else {
                 None
@@ -108,6 +111,14 @@ impl Values {
             };
             Err(crate::Error::Row { row: *row, why: format!("{what} `{text}` could be {could}; {ADVICE}") })
         };
+        if let Some((_, (text, row))) =
+            self.with_doubtful_space.iter().find(|(column, _)| self.with_number.contains(column))
+        {
+            let why = format!(
+                "among numbers, no range would find `{text}`; save numbers without spaces, or give --verbatim"
+            );
+            return Err(crate::Error::Row { row: *row, why });
+        }
         let has_point = |column: &usize| self.with_decimal_point.contains(column);
         refuse(
             &self.with_doubtful_point,
@@ -139,6 +150,14 @@ impl Values {
             self.with_decimal_point.extend(text.contains('.').then_some(column));
             self.with_number.extend((!matches!(text, "0" | "-1")).then_some(column));
             return Ok(None);
+        }
+        if WITH_SPACES.is_match(text) {
+            if !text.contains(['.', ',']) {
+                self.with_doubtful_space.entry(column).or_insert_with(|| (text.into(), row));
+                return Ok(None);
+            }
+            let plain = text.replace(' ', "");
+            return Ok(self.convert(&plain, row, column)?.or(Some(plain)));
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
         if !text.is_ascii() {

@@ -80,6 +80,18 @@ fn its_column_tells_an_address_from_a_number() {
 }
 
 #[test]
+fn a_number_with_spaces_or_no_leading_zero_is_converted_or_refused() {
+    let column = |cells: &str| read(format!("path;k\n{cells}").as_bytes(), Cells::BySeparator);
+    let converted = column("a;1 234,5\nb;,5\nc;-,25\nd;\u{2212}12 345 678,25");
+    assert_eq!(converted.unwrap(), "a k=1234.5|b k=.5|c k=-.25|d k=-12345678.25|");
+    assert_eq!(column("a;1 234.5").unwrap(), "a k=1234.5|");
+    assert_eq!(column("a;555 123\nb;desk\nc;,").unwrap(), "a k=555 123|b k=desk|c k=,|");
+    let doubt = column("a;12 345\nb;300").unwrap_err().to_string();
+    assert!(doubt.starts_with("row 2: among numbers, no range would find `12 345`"), "{doubt}");
+    assert!(read(&b"path,k\na,\"1 234,5\""[..], Cells::BySeparator).is_err());
+}
+
+#[test]
 fn an_endless_row_is_refused() {
     for byte in *b"x\n" {
         let error = read(b"path,k\na,\"".chain(std::io::repeat(byte)), Cells::BySeparator).unwrap_err();
