@@ -15,7 +15,7 @@ server() {
     : >"$top/server-$2.log"
     M=$1 start "server-$2" server --store "${!2}" --listen "127.9.0.9:${PORT:-10810}" ${COPY:+--copy "$COPY"} && server_at[$2]=${pids[-1]}
 }
-end() { for it; do kill "$it"; while [[ $(ls "/proc/$it/task" 2>/dev/null | wc -l) -gt 1 ]]; do sleep 0.05; done; done 2>/dev/null; }
+end() { for it; do kill "$it"; until is_gone "$it"; do sleep 0.05; done; done 2>/dev/null; }
 copy() { rm -rf "${top:?}/$2"; cp -a --sparse=always "$top/$1" "$top/$2" || exit 2; } # DISK DISK
 ask() { timeout 60 "$S" "${@:2}" ${KEYS:---no-tls} --store "${!1}" ${COPY:+--copy "$COPY"} 2>&1; } # AT COMMAND...
 

@@ -11,4 +11,6 @@ unseen_mount() {
     started+=($(pgrep -P $!))
     python3 -c $'import os, sys\nwhile True: os.stat(sys.argv[1])' "$unseen/$1" &
     started+=($!)
+    # Until then it is a shell, which would run our trap if it were killed.
+    once grep -q ^python /proc/$!/comm
 }

@@ -192,9 +192,10 @@ fn cluster_and_tree() -> Scratch {
 }
 
 /// Node 1 must see in `copy` just what is in `tree`. A window of -1 makes `rsync` mind nanoseconds.
-fn assert_copied(cluster: Scratch) {
+/// `own_check` runs meanwhile, and must find nothing either.
+fn assert_copied(cluster: Scratch, own_check: &str) {
     let compare = "rsync -aHAX --checksum --modify-window=-1 --delete --dry-run --itemize-changes";
-    assert_eq!(cluster.ok(&format!("{compare} tree/ D/mnt/1/copy/")), "");
+    assert_eq!(cluster.ok(&format!("{own_check} & {compare} tree/ D/mnt/1/copy/; wait $!")), "");
     let tagged = cluster.ok("find tree/usr/include -type f -name 's*' -printf '%i\n' | sort -u | wc -l");
     assert_eq!(cluster.ok("sync D/mnt/0; shoal search D/mnt/1 --count initial=s"), tagged);
     let files = cluster.json("find tree -type f -printf '%i\n' | sort -u | wc -l");
@@ -206,16 +207,15 @@ fn assert_copied(cluster: Scratch) {
 fn rsync_copies_a_real_tree() {
     let cluster = cluster_and_tree();
     cluster.ok("rsync -aHAX --modify-window=-1 --sparse tree/ D/mnt/0/copy/");
-    assert_copied(cluster);
+    assert_copied(cluster, "true");
 }
 
 #[test]
 fn tar_unpacks_a_real_tree() {
     let cluster = cluster_and_tree();
-    cluster.ok("tar() { command tar --xattrs --acls --sparse --format=posix \"$@\"; }
-         mkdir D/mnt/0/copy; tar -C tree -cf tree.tar .; tar -C D/mnt/0/copy -xf tree.tar
-         tar -C D/mnt/1/copy --compare -f tree.tar");
-    assert_copied(cluster);
+    let tar = "tar --xattrs --acls --sparse --format=posix -f tree.tar";
+    cluster.ok(&format!("mkdir D/mnt/0/copy; {tar} -C tree -c .; {tar} -C D/mnt/0/copy -x"));
+    assert_copied(cluster, &format!("{tar} -C D/mnt/1/copy --compare"));
 }
 
 #[test]
