@@ -8,7 +8,6 @@
 | H623, *read* | With such a list, a `flock` on a file that it never opened may end a paused mount after a failover |
 | H623, *read* | An `open` for reading now needs room in the journal, so it may wait while merging is held |
 | F309 | Under servers of 0.2.0, a paused node with 2,000 dirty pages still loses its mount |
-| F150 | With 1,024 descriptors and 32 syncing threads, two runs of four took 150 s to end |
 | Mappings | Reads into mappings beside remapping stalled for one or two leases, with no fault |
 | Disks | A false `data_damaged` was logged once during `remove-disk` |
 | Ceph, *read* | An interrupted `rbd snap rollback` may pass `claim restore` |

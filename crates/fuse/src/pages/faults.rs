@@ -22,7 +22,7 @@ use crate::mounted::Mounted;
 use crate::sweep::Inode;
 
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
-/// Each that is being written back takes a thread.
+/// Each that is being written back takes a thread and a descriptor.
 const FILES_AT_ONCE: usize = 64;
 
 /// Returns once the dirty pages among these have been written back.
@@ -198,9 +198,11 @@ impl Mounted {
 
     /// It takes no twin's lock, and waits for no merge.
     async fn collect_all_stores(&self) {
-        let files = self.node.files_with_stores();
         let collect = |ino| self.collect_stores(ino, EVERYTHING).map(drop);
-        Box::pin(stream::iter(files).for_each_concurrent(FILES_AT_ONCE, collect)).await;
+        let pass = async {
+            stream::iter(self.node.files_with_stores()).for_each_concurrent(FILES_AT_ONCE, collect).await;
+        };
+        Box::pin(self.twins.passes.share(pass)).await;
     }
 
     /// Comes before each sync, since that vouches for the whole mount.

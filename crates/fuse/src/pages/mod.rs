@@ -6,13 +6,14 @@
 //!
 //! - `hidden` makes that mount, and `twins` lends its files. `requests/hidden.rs` answers it.
 //! - `plain` has the opens that need no twin.
-//! - `faults` fills a twin's pages, and takes its write-backs.
+//! - `faults` fills a twin's pages, and takes its write-backs. Syncs share their `passes` over all twins.
 //! - `in_place` makes the node's own changes to pages that a twin has.
 //! - `pinned` keeps a direct read into those pages from being lost when they are dropped.
 
 mod faults;
 pub mod hidden;
 mod in_place;
+mod passes;
 pub mod pinned;
 mod plain;
 mod twins;

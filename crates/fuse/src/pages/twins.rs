@@ -23,6 +23,7 @@ use tracing::warn;
 
 use super::Creator;
 use super::hidden::{Hidden, Twin};
+use super::passes::Passes;
 use super::pinned::{Dropping, Stowed};
 
 #[derive(Default)]
@@ -32,6 +33,7 @@ pub struct Twins {
     table: Mutex<Table>,
     /// Raised when a description no longer waits to open its twin, or a plain open is through.
     opened: Signal,
+    pub(super) passes: Passes,
 }
 
 #[derive(Default)]
