@@ -31,6 +31,8 @@ pub struct Conversation {
     slow: Option<Slow>,
     /// When that was asked, if all nodes must commit for it.
     needs_commits_since: Option<shoal_env::Instant>,
+    /// Whether the latest question may change the volume. No other waits for a commit.
+    is_change: bool,
     unsent: Bytes,
     /// Held for as long as any of those is.
     seat: Option<Arc<Seat>>,
@@ -164,7 +166,10 @@ impl Conversation {
         if self.seat.is_none() {
             self.seat = Some(Arc::new(mounted.seats.take(asker)?));
         }
-        let answer = self.exchange(node, mounted, asker, (device, top), command, packet).await;
+        let mut answer = self.exchange(node, mounted, asker, (device, top), command, packet).await;
+        if self.is_change && answer.is_ok() {
+            answer = mounted.commit_if_due().await.and(answer);
+        }
         if answer.is_err() || self.asked.is_empty() && self.slow.is_none() && self.unsent.is_empty() {
             *self = Self::default();
         }
@@ -227,6 +232,7 @@ impl Conversation {
         let needs_commits =
             matches!(ask, Ask::Changes(_) | Ask::Du | Ask::Hold | Ask::Quotas | Ask::ChangeQuota(..));
         self.needs_commits_since = needs_commits.then(|| node.env().now());
+        self.is_change = matches!(ask, Ask::Retag { .. } | Ask::ChangeQuota(..) | Ask::Cold(_));
         match ask {
             Ask::Status => {
                 let status = Status { damaged_paths: Vec::new(), ..node.status().await? };

@@ -296,7 +296,7 @@ impl Filesystem for Requests {
         let process = locks::fcntl_owner(file, process);
         // A killed program can't end before this. Only an unlock must wait for other files' write-backs.
         let requests = self.for_caller(0).ahead_if(!self.mounted.locks.may_be_held_by(process));
-        change!(requests, reply, |fs| {
+        answer!(requests, reply, |fs| {
             let collected = fs.collect_for_close(ino(file)).await;
             fs.locks.flush(&fs.node, process).await.and(collected)
         }, |()| reply.ok());
@@ -454,7 +454,7 @@ impl Filesystem for Requests {
             return reply.error(Errno::ENOTTY);
         };
         let (asker, packet) = (Asker::of(request), packet.to_vec());
-        change!(self, reply,
+        answer!(self, reply,
             |fs| dir.lock().await.conversation.handle(&fs.node, &fs, asker, (fs.device(), ino(top)), command, &packet).await,
             |packet| reply.ioctl(0, &packet));
     }
