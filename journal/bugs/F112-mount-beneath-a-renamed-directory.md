@@ -12,6 +12,8 @@ So an old name could work after a third node had seen the new one (F133, found b
 **Fix.** Every node keeps paths out of the parents before the rename is made ([the decision](../decisions/cordons-round-moved-directories.md)), whatever is mounted and in whichever namespace.
 If a lookup crosses it all the same, and the node's own table has a mount beneath that very directory, the lookup gets `EINTR`, after which the kernel keeps the name (`fuse/mounted/submounts.rs`).
 
+So does one that finds another file under that name ([F141](F141-a-new-directory-dropped-a-mount.md)).
+
 After an exchange, a lookup of either name drops the directory that was there. So the one with mounts in the node's own table is moved first.
 
 **What is left.** An exchange with mounts on both sides, or in another namespace. Only a detour by a false name could move both, and `getcwd` would show that. And a mount in another namespace goes if the cordon doesn't hold.

@@ -57,7 +57,7 @@ pub async fn outliving(
     }
 }
 
-async fn death_of(env: &Env, thread: u32) {
+pub async fn death_of(env: &Env, thread: u32) {
     if thread == 0 {
         return std::future::pending().await;
     }

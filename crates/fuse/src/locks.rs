@@ -13,20 +13,22 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo, LockType, ReplyLock, RequestId};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Either, Shared, join_all, pending, select};
+use futures::future::{Either, Shared, join_all, select};
 use parking_lot::Mutex;
-use shoal_env::Env;
+use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_node::{Error, Family, FileLock, LockOwner, LockTerms, Node, Result, mirror_of};
 
 use crate::background::Background;
 use crate::entrance::Entrance;
+use crate::killed::{death_of, unless_dead};
 use crate::pages::Twins;
 use crate::{callers, outside};
 
@@ -34,7 +36,7 @@ const NAP: Duration = Duration::from_millis(5);
 /// Between the tries of a description that the leader won't queue, since its wait would close a circle.
 const IN_A_CIRCLE: Duration = Duration::from_millis(20);
 
-/// Resolves once the locks of a closed description have ended.
+/// Resolves once the locks of a closed description, or of a killed caller, have ended.
 type Ended = Shared<oneshot::Receiver<()>>;
 
 pub struct Locks {
@@ -49,8 +51,9 @@ pub struct Locks {
     handles: Mutex<BTreeMap<LockOwner, (FileHandle, u64)>>,
     /// Our ids for the kernel's numbers that a mapped description has had before. They last as long as the inode.
     aliases: Mutex<BTreeMap<LockOwner, u64>>,
-    /// By file and handle.
+    /// Unlocks for which no caller waits, by file and serial number.
     ending: Mutex<BTreeMap<(Ino, u64), Ended>>,
+    serial: AtomicU64,
     /// Dropping the sender interrupts the wait.
     waits: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     /// Each probe takes a thread, and one does for all of this node's callers.
@@ -98,7 +101,7 @@ fn is_busy(thread: i32) -> bool {
 
 impl Locks {
     pub fn attach(node: &Node, entrance: Arc<Entrance>, twins: Arc<Twins>, is_gateway: bool) -> Arc<Self> {
-        let (background, reader, handles, aliases, ending, waits, probing) = Default::default();
+        let (background, reader, handles, aliases, ending, serial, waits, probing) = Default::default();
         let env = node.env().clone();
         let locks = Arc::new(Self {
             background,
@@ -110,6 +113,7 @@ impl Locks {
             handles,
             aliases,
             ending,
+            serial,
             waits,
             probing,
         });
@@ -175,7 +179,7 @@ impl Locks {
 
     /// `wait` is the request, if it may wait. The `lock` may take time to work out.
     pub async fn set(
-        &self,
+        self: &Arc<Self>,
         node: &Node,
         lock: impl Future<Output = Result<FileLock>>,
         kind: LockType,
@@ -188,8 +192,9 @@ impl Locks {
             Ok::<_, Error>((lock.owner.id, FileLock { owner: self.owner(lock.owner), ..lock }))
         });
         if kind == LockType::Unlock {
-            let (_, lock) = settling.await?;
-            return node.unlock(lock.owner, lock.bytes).await;
+            let (_, FileLock { owner, bytes, .. }) = unless_dead(&self.env, thread, settling).await?;
+            let node = node.clone();
+            return self.outliving(thread, owner.ino, async move { node.unlock(owner, bytes).await }).await;
         }
         self.reader.get_or_init(|| nix::unistd::gettid().as_raw());
         // A wait must be known from the start, or its interrupt could be missed.
@@ -202,9 +207,10 @@ impl Locks {
                 is_mirrored: self.is_mirrored(lock, thread).await,
             };
             if wait.is_none() {
-                let (number, lock) = settling.await?;
+                let (number, lock) = unless_dead(&self.env, thread, settling).await?;
                 let (owner, terms) = (lock.owner, terms(&lock).await);
-                return node.set_lock(lock, terms, pending()).await.map(|()| (owner, number));
+                let death = Box::pin(death_of(&self.env, thread));
+                return node.set_lock(lock, terms, death).await.map(|()| (owner, number));
             }
             let (number, lock) = match select(settling, &mut interrupted).await {
                 Either::Left((lock, _)) => lock?,
@@ -227,7 +233,39 @@ impl Locks {
         wait.map(|RequestId(request)| self.waits.lock().remove(&request));
         let (owner, number) = taken?;
         self.handles.lock().insert(owner, (by, number));
-        node.catch_up().await
+        unless_dead(&self.env, thread, node.catch_up()).await
+    }
+
+    /// For an unlock, which goes on without a caller that is killed.
+    pub async fn outliving(
+        self: &Arc<Self>,
+        thread: u32,
+        ino: Ino,
+        unlocking: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
+        let death = async { Box::pin(death_of(&self.env, thread)).await };
+        match select(unlocking.boxed(), pin!(death)).await {
+            Either::Left((unlocked, _)) => unlocked,
+            Either::Right(((), rest)) => {
+                self.env.detach(Lane::Prompt, self.before_later_calls(ino, rest.map(drop)));
+                Err(Error::Interrupted)
+            }
+        }
+    }
+
+    /// From now on, calls on the file's locks wait for this. The kernel may give them the number of the owner that it unlocks.
+    fn before_later_calls<F: Future<Output = ()>>(
+        self: &Arc<Self>,
+        ino: Ino,
+        unlocking: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (locks, key) = (self.clone(), (ino, self.serial.fetch_add(1, Ordering::Relaxed)));
+        let (ending, ended) = oneshot::channel();
+        self.ending.lock().insert(key, ended.shared());
+        unlocking.map(move |()| {
+            locks.ending.lock().remove(&key);
+            let _ = ending.send(());
+        })
     }
 
     pub fn interrupt(&self, RequestId(request): RequestId) {
@@ -272,13 +310,10 @@ impl Locks {
         if owners.is_empty() {
             return None;
         }
-        let (locks, node, (ending, ended)) = (self.clone(), node.clone(), oneshot::channel());
-        self.ending.lock().insert((ino, handle.0), ended.shared());
-        Some(async move {
+        let node = node.clone();
+        Some(self.before_later_calls(ino, async move {
             // This fails only if the node has ended, and its locks with it.
             join_all(owners.into_iter().map(|(owner, _)| node.unlock(owner, FileLock::WHOLE_FILE))).await;
-            locks.ending.lock().remove(&(ino, handle.0));
-            let _ = ending.send(());
-        })
+        }))
     }
 }

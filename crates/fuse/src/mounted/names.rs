@@ -107,6 +107,12 @@ impl Mounted {
                 Err(Error::NotFound) => {
                     Err(Box::pin(self.refuse_old_name(thread, (dir, name.to_vec()))).await)
                 }
+                Ok(found) if self.would_drop_submounts(thread, (dir, name.to_vec()), found.ino).await => {
+                    match Box::pin(self.refuse_old_name(thread, (dir, name.to_vec()))).await {
+                        Error::NotFound => self.retries.lookup(&self.node, thread, dir, name).await,
+                        refusal => Err(refusal),
+                    }
+                }
                 found => found,
             },
         }

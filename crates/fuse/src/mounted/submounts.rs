@@ -1,6 +1,6 @@
 //! Keeps the mounts beneath a directory that another node renames.
 //!
-//! The kernel unmounts them if it asks about the old name, and is told that this has gone. A cordon keeps callers from asking (`cordons`).
+//! The kernel unmounts them if it asks about the old name, and is told that this has gone or leads elsewhere. A cordon keeps callers from asking (`cordons`).
 //!
 //! If one asks all the same, "still there" could be stale. For a mount in our own namespace it gets `EINTR`, after which the
 //! kernel keeps the name, and later callers wait until it has followed (`gates`).
@@ -55,7 +55,15 @@ impl Mounted {
         self.may_have_submounts(other, &now.name).await.then_some(other)
     }
 
-    /// The error for a lookup that has found nothing.
+    /// Whether `found` would take the place of a directory with mounts beneath it. Our own threads come to put it there.
+    pub(super) async fn would_drop_submounts(&self, thread: u32, place: Place, found: Ino) -> bool {
+        match self.known.directory_at(&place).filter(|had| *had != found && !outside::is_calling(thread)) {
+            Some(had) => Box::pin(self.may_have_submounts(had, &place.1)).await,
+            None => false,
+        }
+    }
+
+    /// For a lookup that hasn't found what the kernel has there. `NotFound` lets the kernel drop that.
     pub(super) async fn refuse_old_name(&self, thread: u32, place: Place) -> Error {
         let (names, env, had) = (&self.old_names, self.node.env(), self.known.directory_at(&place));
         let noticed = || names.all.lock().get(&place).and_then(|(_, until)| *until);

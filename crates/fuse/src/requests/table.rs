@@ -24,7 +24,7 @@ use shoal_node::{Attr, Error, New};
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
-use crate::killed::{outliving, unless_killed};
+use crate::killed::{outliving, unless_dead, unless_killed};
 use crate::mounted::{Mounted, nfs, send_open, send_parts, send_usage, send_xattr};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
@@ -294,12 +294,15 @@ impl Filesystem for Requests {
             return reply.ok();
         }
         let process = locks::fcntl_owner(file, process);
-        // A killed program can't end before this. Only an unlock must wait for other files' write-backs.
-        let requests = self.for_caller(0).ahead_if(!self.mounted.locks.may_be_held_by(process));
-        answer!(requests, reply, |fs| {
-            let collected = fs.collect_for_close(ino(file)).await;
-            fs.locks.flush(&fs.node, process).await.and(collected)
-        }, |()| reply.ok());
+        // Only an unlock must wait for other files' write-backs.
+        let turn = self.for_caller(0).ahead_if(!self.mounted.locks.may_be_held_by(process)).turn();
+        let (thread, requests, mounted) = (request.pid(), self.clone().ahead_if(true), self.mounted.clone());
+        let closing = async move {
+            turn.await?;
+            let collected = mounted.collect_for_close(ino(file)).await;
+            mounted.locks.flush(&mounted.node, process).await.and(collected)
+        };
+        answer!(requests, reply, |fs| fs.locks.outliving(thread, ino(file), closing).await, |()| reply.ok());
     }
 
     fn getlk(
@@ -312,8 +315,10 @@ impl Filesystem for Requests {
         }
         let lock = locks::lock(locks::fcntl_owner(file, owner), 0, start..=end, kind);
         let thread = request.pid();
-        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock, kind).await?, thread).await,
-            |found| locks::send_conflict(reply, found, start..=end));
+        answer!(self, reply, |fs| {
+            let testing = async { fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock, kind).await?, thread).await };
+            unless_dead(fs.node.env(), thread, testing).await
+        }, |found| locks::send_conflict(reply, found, start..=end));
     }
 
     fn setlk(
@@ -399,10 +404,13 @@ impl Filesystem for Requests {
     }
 
     fn lseek(
-        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
     ) {
-        let whence = convert::whence(whence);
-        answer!(self, reply, |fs| { fs.pins.settle(ino(file), offset..u64::MAX).await; fs.node.seek(ino(file), offset, whence).await }, |found| reply.offset(found));
+        let (thread, whence) = (request.pid(), convert::whence(whence));
+        answer!(self, reply, |fs| {
+            fs.pins.settle(ino(file), offset..u64::MAX).await;
+            unless_killed(fs.node.env(), thread, fs.node.seek(ino(file), offset, whence)).await
+        }, |found| reply.offset(found));
     }
 
     fn fsync(&self, request: &Request, file: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
