@@ -658,7 +658,9 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F212: the backlog stopped reads beside a mapping](bugs/F212-backlog-stops-reads.md)
 - [F221: each link into another directory took a commit](bugs/F221-each-link-takes-a-commit.md)
 - [F230: a search gave a false path beside a busy writer](bugs/F230-a-barrier-outlasted-its-locks.md)
-- [F231 to F233: holes in the fixes of quotas and moves (open)](bugs/F231-holes-in-the-fixes-of-quotas-and-moves.md)
+- [F231: a node that lacked a store held up a directory's move](bugs/F231-a-node-without-a-store-held-up-a-move.md)
+- [F232: an open log kept a quota lifted](bugs/F232-an-open-log-kept-a-quota-lifted.md)
+- [F233: files entered a full tree while a directory around it was relabelled](bugs/F233-an-outer-quota-lifted-an-inner-one.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
 - [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)

@@ -14,7 +14,7 @@
 
 An independent test of the fix left a file empty all the same (`overwriting-on-two-nodes-at-a-quota`). A node that emptied its file while another node's was empty took that low use for the one to come back to.
 
-Now the figure is that from before all the overwrites that overlap. A node that is overwriting beyond a limit puts it in its heartbeats, the first of them before its commit. The news gives the highest, and each such node takes that for its own.
+Now the figure is that from before all the overwrites that overlap. A node that is overwriting beyond a limit puts it in its heartbeats, the first of them before its commit. The news gives the highest, and each such node takes that for its own. It [ends](F232-an-open-log-kept-a-quota-lifted.md) once other files take the room.
 
 Two other ways were weighed. Counting an emptied file's bytes as used until it is closed would keep the room of a log that was truncated to free it. Judging each node by its own changes alone would give every node the whole limit.
 

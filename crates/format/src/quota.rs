@@ -164,7 +164,16 @@ pub struct Bulletin {
     /// Some node can't commit its changes under these in time, so what is used may be far more than it says.
     pub in_doubt: crate::release::Since<17, Vec<Subject>>,
     /// The most that any node's [heartbeat](crate::wire::Call::Heartbeat) has lately given.
-    pub used_before_overwrites: crate::release::Since<17, Vec<(Subject, i128)>>,
+    pub overwriting: crate::release::Since<17, Vec<(Subject, Overwriting)>>,
+}
+
+/// Of open files that have been truncated beyond a quota, and may grow back. The greater word prevails.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Overwriting {
+    /// The bytes that counted towards the quota before that.
+    UsedBefore(i128),
+    /// Other files have taken the room.
+    Taken,
 }
 
 impl Bulletin {

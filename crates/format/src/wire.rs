@@ -529,8 +529,8 @@ pub enum Call {
         /// The quotas under which it has had changes for longer than a commit should take.
         behind: release::Since<17, Vec<crate::quota::Subject>>,
         presses: release::Since<17, Presses>,
-        /// For each quota beyond which it is overwriting files, the bytes that were in use before those were emptied.
-        used_before_overwrites: release::Since<17, Vec<(crate::quota::Subject, i128)>>,
+        /// The quotas beyond which it is overwriting files, or has just taken the room of such files.
+        overwriting: release::Since<17, Vec<(crate::quota::Subject, crate::quota::Overwriting)>>,
     },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     /// Last come the sizes in it that the node will announce next.

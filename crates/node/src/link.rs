@@ -271,7 +271,7 @@ impl State {
         self.help_to_upgrade();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
-        let used_before_overwrites = Since(self.used_before_overwrites());
+        let overwriting = Since(self.overwriting());
         self.link.call(
             Call::Heartbeat {
                 stamped,
@@ -280,7 +280,7 @@ impl State {
                 served: self.served(),
                 behind: Since(self.quotas_behind()),
                 presses: Since(self.link.presses),
-                used_before_overwrites,
+                overwriting,
             },
             now,
         )
@@ -460,7 +460,7 @@ impl Core {
             served: self.with(|state| state.served()),
             behind: Since(self.with(|state| state.quotas_behind())),
             presses: Since(self.with(|state| state.link.presses)),
-            used_before_overwrites: Since::default(),
+            overwriting: Since::default(),
         })
         .await
         .map(drop)

@@ -403,9 +403,13 @@ pub async fn keep_house(core: Arc<Core>) {
             env.sleep(core.with(|state| state.heartbeat_interval())).await;
             core.with(|state| state.look_for_troubles());
             // A node that can reach the server but not a disk can't commit, and so can't give up its
-            // locks. It must not keep them for ever by renewing its lease.
+            // locks. It must not keep them for ever by renewing its lease, nor hold up a directory's move.
             if core.with(|state| {
-                state.locks.oldest_recall().is_some_and(|since| env.now() - since > state.lease())
+                let oldest_notice = state.notices.awaiting_commit.first().map(|(since, _)| *since);
+                oldest_notice
+                    .into_iter()
+                    .chain(state.locks.oldest_recall())
+                    .any(|since| env.now() - since > state.lease())
             }) {
                 core.with(|state| state.doubts_disks = true);
                 core.hear_every_disk().await;

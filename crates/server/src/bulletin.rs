@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_env::Instant;
-use shoal_format::quota::{Bulletin, Subject};
+use shoal_format::quota::{Bulletin, Overwriting, Subject};
 use shoal_format::release::Since;
 use shoal_format::state::State;
 
@@ -17,8 +17,8 @@ pub struct Bulletins {
     pub silent_until: Mutex<Instant>,
     /// For each quota, until when some node is taken to be behind with its commits.
     pub in_doubt_until: Mutex<BTreeMap<Subject, Instant>>,
-    /// See [`Bulletin::used_before_overwrites`]. Each figure holds until the time beside it.
-    overwritten: Mutex<BTreeMap<Subject, (i128, Instant)>>,
+    /// See [`Bulletin::overwriting`]. Each word holds until the time beside it.
+    overwritten: Mutex<BTreeMap<Subject, (Overwriting, Instant)>>,
 }
 
 impl Bulletins {
@@ -32,11 +32,11 @@ impl Bulletins {
         all.keys().copied().collect()
     }
 
-    pub fn note_overwrites(&self, used_before: Vec<(Subject, i128)>, until: Instant) {
-        for (subject, used) in used_before {
+    pub fn note_overwrites(&self, told: Vec<(Subject, Overwriting)>, until: Instant) {
+        for (subject, word) in told {
             let mut all = self.overwritten.lock();
-            let most = all.entry(subject).or_default();
-            *most = (used, until).max(*most);
+            let most = all.entry(subject).or_insert((word, until));
+            *most = (word, until).max(*most);
         }
     }
 
@@ -50,7 +50,7 @@ impl Bulletins {
         overwritten.retain(|_, (_, until)| now < *until);
         Bulletin {
             in_doubt: Since(self.in_doubt(now)),
-            used_before_overwrites: Since(overwritten.iter().map(|(it, (used, _))| (*it, *used)).collect()),
+            overwriting: Since(overwritten.iter().map(|(it, (word, _))| (*it, *word)).collect()),
             ..bulletin.clone()
         }
     }
@@ -76,7 +76,7 @@ fn after(last: &Bulletin, state: &State, spares_nameless: bool) -> Bulletin {
         is_whole: true,
         edition,
         in_doubt: Since::default(),
-        used_before_overwrites: Since::default(),
+        overwriting: Since::default(),
         last_removal: if has_lost_any { edition } else { last.last_removal.max(1) },
     }
 }

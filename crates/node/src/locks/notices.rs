@@ -1,14 +1,14 @@
 //! Keeps true what the kernel never lets run out: who owns a file, where a directory is, and how long an open file is (`sizes`).
 //! It goes by those without asking, so it must be told. `server/members/notices.rs` tells us when.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, OptionFuture};
-use shoal_env::Lane;
+use shoal_env::{Instant, Lane};
 use shoal_format::Ino;
 use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
@@ -48,6 +48,8 @@ pub struct Notices {
     waiting: BTreeMap<Subject, Vec<(Ticket, Notice)>>,
     /// Reads of items that have failed, for whatever operation. A look goes through the kernel, which doesn't pass their errors on.
     pub failed_reads: u64,
+    /// The notices that wait for a commit beneath a directory: when each came, and its number.
+    pub awaiting_commit: BTreeSet<(Instant, u64)>,
 }
 
 impl State {

@@ -8,31 +8,49 @@ use shoal_format::quota::{Label, Relabelling, Subject, trees_around};
 use shoal_format::{Ino, Kind};
 
 use super::Liability;
+use super::relabel::Depth;
 use crate::Error;
 use crate::fs::File;
-use crate::state::State;
 use crate::txn::{Step, Txn};
 
 /// Each link's directory must be locked. So of a file with more, the rest are read only if its label may have lost its
 /// last name. Otherwise that label stands for them, and the file is taken to straddle.
 const LINKS_READ: usize = 32;
+/// The most directories that are climbed through, to learn what the labels and the news don't say yet.
+const MOST_CLIMBED: usize = 256;
 
 impl File {
     /// Comes before it gets a name in `dir`, for which it may lose one in another.
     pub fn enter(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>) -> Step<()> {
-        if self.is_wholly_in(dir.label.tree) { Ok(()) } else { self.follow(txn, dir, lost) }
+        if self.is_wholly_in(dir.label.tree) {
+            return Ok(());
+        }
+        let dirs = self.dirs_of_names(txn)?;
+        txn.former_dirs.push(dirs);
+        self.follow(txn, dir, lost, Depth::InnerTrees)
     }
 
-    pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>) -> Step<()> {
+    fn dirs_of_names(&self, txn: &mut Txn) -> Step<Option<Vec<Ino>>> {
+        let mut dirs = vec![self.parent];
+        if !self.is_dir() && self.nlink > 1 {
+            for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), LINKS_READ + 1)? {
+                dirs.push(link.as_link()?.0);
+            }
+        }
+        Ok((dirs.len() <= LINKS_READ + 1).then_some(dirs))
+    }
+
+    pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>, depth: Depth) -> Step<()> {
         if !self.is_dir() && self.nlink > u32::from(lost.is_some()) {
             return self.label_by_names(txn, Some(dir.ino), lost);
         }
         if let Some(top) = &mut self.label.top {
             top.outer = dir.label.tree;
-            // Which trees nest decides which one a file with several names counts towards.
-            self.put_in_tree(txn, self.ino);
+            if depth == Depth::InnerTrees {
+                self.put_in_tree(txn, self.ino, depth);
+            }
         } else {
-            self.put_in_tree(txn, dir.label.tree);
+            self.put_in_tree(txn, dir.label.tree, depth);
         }
         Ok(())
     }
@@ -47,12 +65,17 @@ impl File {
     }
 
     /// A directory's children follow later.
-    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino) {
+    pub(super) fn put_in_tree(&mut self, txn: &mut Txn, tree: Ino, depth: Depth) {
         self.label.tree = tree;
         if self.is_dir() {
             let (by, serial) = (txn.state.life().who, txn.state.relabeller.next_serial());
-            self.label.relabelling = Some(Relabelling { by, serial });
-            txn.afterwards(State::relabel_soon, self.ino);
+            // A mark doesn't say how deep its pass was to go.
+            let overtakes = self.label.relabelling.replace(Relabelling { by, serial }).is_some();
+            if overtakes || depth == Depth::InnerTrees {
+                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::InnerTrees), self.ino);
+            } else {
+                txn.afterwards(|state, dir| state.relabel_soon(dir, Depth::OwnTree), self.ino);
+            }
         }
     }
 
@@ -78,12 +101,23 @@ impl File {
         }
         // A tree that is filling, or that we haven't heard of, may yet turn out to hold all the names.
         let are_settled = innermost.iter().all(|tree| quota(*tree).is_some_and(|it| !it.is_filling));
+        for tree in innermost.clone().into_iter().filter(|_| !are_settled) {
+            if innermost.len() > 1 && innermost.contains(&tree) {
+                let above = ancestry(txn, tree)?;
+                innermost.retain(|other| *other == tree || !above.contains(other));
+            }
+        }
         let escapes = innermost.len() > 1 && new.is_some_and(|tree| innermost.contains(&tree));
         if escapes && are_settled && txn.liability == Liability::Settled {
             return Err(Error::OtherTree.into());
         }
         let limits = |tree| {
-            quota(tree).map(|it| [it.limits.bytes, it.limits.files].map(|most| most.unwrap_or(u64::MAX)))
+            txn.state
+                .quotas
+                .table
+                .all
+                .get(&Subject::Tree(tree))
+                .map(|it| [it.limits.bytes, it.limits.files].map(|most| most.unwrap_or(u64::MAX)))
         };
         self.label.tree =
             innermost.into_iter().min_by_key(|tree| limits(*tree)).expect("it is left with a name");
@@ -116,6 +150,36 @@ impl File {
             unread.start = last.next();
         }
     }
+}
+
+impl Txn<'_> {
+    /// For a tree that is filling: whether it may have held each file that is being moved or linked, without counting that yet.
+    pub(super) fn may_have_been_in(&mut self, subject: Subject) -> Step<bool> {
+        let (Subject::Tree(tree), Liability::Settled) = (subject, self.liability) else { return Ok(false) };
+        'files: for dirs in self.former_dirs.clone().into_iter().flatten() {
+            for dir in dirs {
+                let above = ancestry(self, dir)?;
+                if above.contains(&tree) || above.last() != Some(&Ino::ROOT) {
+                    continue 'files;
+                }
+            }
+            return Ok(false);
+        }
+        Ok(!self.former_dirs.is_empty())
+    }
+}
+
+/// `dir` and those above it. It ends with the root, unless that is too far or `dir` has gone.
+fn ancestry(txn: &mut Txn, mut dir: Ino) -> Step<Vec<Ino>> {
+    let mut all = vec![dir];
+    while dir != Ino::ROOT
+        && all.len() < MOST_CLIMBED
+        && let Some(file) = File::find(txn, dir, Intent::Pass)?.filter(|file| file.nlink > 0)
+    {
+        dir = file.parent;
+        all.push(dir);
+    }
+    Ok(all)
 }
 
 fn label_of(txn: &mut Txn, dir: Ino) -> Step<Label> {

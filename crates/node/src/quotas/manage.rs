@@ -9,6 +9,7 @@ use shoal_format::release::Since;
 use shoal_format::totals::{Amount, Request};
 
 use super::Liability;
+use super::relabel::Depth;
 use crate::fs::{ACCESS_ACL, File};
 use crate::state::Core;
 use crate::txn::Effect;
@@ -34,15 +35,6 @@ impl Core {
 
     fn quota(&self, subject: Subject) -> Option<Quota> {
         self.with(|state| state.quotas.table.all.get(&subject).copied()).filter(|quota| !quota.has_ended())
-    }
-
-    /// Or any tree within it is.
-    fn is_filling(&self, subject: Subject) -> bool {
-        let table = self.with(|state| state.quotas.table.clone());
-        let is_within = |tree| table.over(tree, None).any(|(around, _)| around == subject);
-        let mut filling = table.all.iter().filter(|(_, quota)| quota.is_filling && !quota.has_ended());
-        self.quota(subject).is_some()
-            && filling.any(|(it, _)| matches!(*it, Subject::Tree(tree) if is_within(tree)))
     }
 }
 
@@ -70,7 +62,7 @@ impl Node {
         }
         core.ask_about_totals(Request::Publish).await?;
         let mut has_waited = false;
-        while core.refresh().await.map(|()| core.is_filling(subject))? {
+        while core.refresh().await.map(|()| core.quota(subject))?.is_some_and(|quota| quota.is_filling) {
             core.with(|state| state.relabeller.failure.clone()).map_or(Ok(()), Err)?;
             core.env.sleep(core.settings.heartbeat / 8).await;
             has_waited = true;
@@ -86,7 +78,7 @@ impl Node {
             dir.label.top = limits.map(|limits| Top { outer, limits });
             let tree = if limits.is_some() { ino } else { outer };
             if tree != dir.label.tree {
-                dir.put_in_tree(txn, tree);
+                dir.put_in_tree(txn, tree, Depth::OwnTree);
             }
             txn.liability = Liability::None;
             dir.store(txn)

@@ -89,8 +89,10 @@ impl Quotas {
     }
 
     fn is_tight(&self, subject: Subject) -> bool {
+        let quota = self.with_own(subject, &self.table.all[&subject]);
         self.in_doubt.contains(&subject)
-            || refuses(&self.with_own(subject, &self.table.all[&subject]), MOST_ADDED)
+            || self.overwrites.are_beyond((subject, &quota))
+            || refuses(&quota, MOST_ADDED)
     }
 
     fn has_room_for_ring(&self, (tree, uid): (Ino, Option<u32>)) -> bool {
@@ -124,7 +126,7 @@ impl State {
 
     fn adopt_quotas(&mut self, bulletin: &Bulletin) {
         let Quotas { table, is_any_tight, in_doubt, overwrites, .. } = &mut self.quotas;
-        overwrites.hear(&bulletin.used_before_overwrites.0);
+        overwrites.hear(&bulletin.overwriting.0);
         in_doubt.clone_from(&bulletin.in_doubt.0);
         *is_any_tight |= !in_doubt.is_empty() || !bulletin.quotas.is_empty();
         if bulletin.is_whole {
@@ -201,19 +203,20 @@ impl Txn<'_> {
         let resized = self.resized.filter(|(ino, ..)| self.state.opens.contains_key(ino));
         let mut must_tell = false;
         for (subject, more) in growth {
+            let quotas = &mut self.state.quotas;
             let quota = quotas.with_own(subject, &quotas.table.all[&subject]);
             if let Some((ino, from, _)) = resized.filter(|(_, from, to)| to < from) {
                 must_tell |= quotas.overwrites.note((subject, &quota), ino, from);
             }
-            if resized
-                .is_some_and(|(ino, from, to)| quotas.overwrites.allows((subject, &quota), ino, from, to))
-                || !refuses(&quota, more)
-                || quota.is_filling && self.liability == Liability::Settled
-            {
+            let grows_back = resized
+                .is_some_and(|(ino, from, to)| quotas.overwrites.allows((subject, &quota), ino, from, to));
+            if grows_back || !refuses(&quota, more) || quota.is_filling && self.may_have_been_in(subject)? {
+                must_tell |= !grows_back && self.state.quotas.overwrites.take((subject, &quota), more.bytes);
                 let is_used_up = |used| refuses(&Quota { used, ..quota }, Amount::DIRECTORY);
                 uses_one_up |= is_used_up(quota.used + more) && !is_used_up(quota.used);
                 continue;
             }
+            let quotas = &mut self.state.quotas;
             quotas.certain_until.retain(|_, until| self.now < *until);
             if is_certain {
                 quotas.certain_until.insert(subject, self.now + CERTAIN_FOR);

@@ -1,7 +1,7 @@
 //! Brings a directory's children into its tree, after it has been moved, or has gained or lost a quota.
 //!
 //! The directory is marked until one pass through its names has ended. Whatever enters it meanwhile is labelled as it does,
-//! so the pass can miss nothing. Each subdirectory is marked in turn, in inner trees too. The marks are in the totals, and so the leader can hand a
+//! so the pass can miss nothing. Each subdirectory is marked in turn. The marks are in the totals, and so the leader can hand a
 //! dead node's to another.
 
 use std::sync::Arc;
@@ -38,8 +38,16 @@ pub struct Relabeller {
     pub(super) failure: Option<Error>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Depth {
+    OwnTree,
+    /// A move changes which trees nest, and so which one a file with several names counts towards.
+    InnerTrees,
+}
+
 #[derive(Clone)]
 struct Pass {
+    depth: Depth,
     /// The next name.
     from: Key,
     /// The directory's, once the pass has begun.
@@ -49,8 +57,8 @@ struct Pass {
 }
 
 impl Pass {
-    fn through(dir: Ino) -> Self {
-        Self { from: Key::first(dir, Kind::Entry), mark: None, is_spoilt: false }
+    fn through(dir: Ino, depth: Depth) -> Self {
+        Self { depth, from: Key::first(dir, Kind::Entry), mark: None, is_spoilt: false }
     }
 
     /// Unless it has gone, or has been marked anew.
@@ -64,7 +72,9 @@ impl Pass {
     fn relabel(&self, txn: &mut Txn, child: Ino) -> Step<()> {
         let Some(dir) = self.directory(txn, Intent::Pass)? else { return Ok(()) };
         let file = File::find(txn, child, Intent::Write)?;
-        let is_due = |file: &File| !file.is_wholly_in(dir.label.tree) || file.is_dir();
+        let is_due = |file: &File| {
+            !file.is_wholly_in(dir.label.tree) || file.is_dir() && self.depth == Depth::InnerTrees
+        };
         let Some(mut file) = file.filter(|file| file.nlink > 0 && is_due(file)) else {
             return Ok(());
         };
@@ -73,7 +83,7 @@ impl Pass {
             return Ok(());
         }
         txn.liability = Liability::None;
-        file.follow(txn, &dir, Some(dir.ino))?;
+        file.follow(txn, &dir, Some(dir.ino), self.depth)?;
         file.check_growth(txn)?;
         file.store(txn)?;
         txn.afterwards(State::expect_scattered, child);
@@ -89,8 +99,8 @@ impl Relabeller {
 }
 
 impl State {
-    pub(super) fn relabel_soon(&mut self, dir: Ino) {
-        self.add_pass(Pass::through(dir));
+    pub(super) fn relabel_soon(&mut self, dir: Ino, depth: Depth) {
+        self.add_pass(Pass::through(dir, depth));
     }
 
     fn add_pass(&mut self, pass: Pass) {
@@ -127,7 +137,7 @@ impl Core {
                     return Ok(());
                 };
                 txn.state.env.mark(Mark::RelabellingAdopted);
-                dir.put_in_tree(txn, dir.label.tree);
+                dir.put_in_tree(txn, dir.label.tree, Depth::InnerTrees);
                 dir.store(txn)
             });
             // The leader will offer it again.
@@ -178,7 +188,7 @@ impl Core {
             Ok(Some((dir.label, txn.scan(&names, NAMES_AT_ONCE)?)))
         });
         let Some((label, entries)) = listing.await? else { return Ok(false) };
-        if pass.mark.is_none() && label.top.is_some() {
+        if pass.mark.is_none() && pass.depth == Depth::InnerTrees && label.top.is_some() {
             // Labels are chosen by the news, which must first have this tree's new place.
             self.sync().await?;
             self.ask_about_totals(Request::Publish).await?;
@@ -204,7 +214,7 @@ impl Core {
             pass.from = last.next();
             return Ok(true);
         } else if pass.is_spoilt {
-            *pass = Pass::through(pass.from.ino);
+            *pass = Pass::through(pass.from.ino, pass.depth);
             return Err(shoal_disk::Error::Lost.into());
         }
         let unmarking = self.transact_as(Urgency::Chore, Effect::Tidies, |txn| {

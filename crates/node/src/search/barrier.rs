@@ -32,6 +32,8 @@ impl State {
         if tops.as_ref().is_some_and(Vec::is_empty) {
             return self.note(ticket, false);
         }
+        let notice = (self.env.now(), ticket.number);
+        self.notices.awaiting_commit.insert(notice);
         self.env.detach(shoal_env::Lane::Prompt, async move {
             // If we can't commit, as when we are cut off from a store, that must hold up no move elsewhere.
             let ruling_out = async {
@@ -44,7 +46,9 @@ impl State {
                     }
                 }
             };
-            if select(pin!(core.sync()), pin!(ruling_out)).await.factor_first().0.is_ok() {
+            let is_done = select(pin!(core.sync()), pin!(ruling_out)).await.factor_first().0.is_ok();
+            core.with(|state| state.notices.awaiting_commit.remove(&notice));
+            if is_done {
                 core.with(|state| state.note(ticket, true));
             }
         });

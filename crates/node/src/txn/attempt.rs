@@ -35,6 +35,7 @@ impl<'a> Txn<'a> {
             inodes: 0,
             sums: Default::default(),
             liability: Default::default(),
+            former_dirs: Default::default(),
             passes_recall,
             reshapes: false,
             touched_by: None,

@@ -29,13 +29,13 @@ impl Session<'_> {
                 served,
                 behind,
                 presses,
-                used_before_overwrites,
+                overwriting,
             } => {
                 let now = parts.env.now();
                 let doubts =
                     behind.0.into_iter().map(|subject| (subject, now + parts.settings.longest_silence()));
                 parts.backlog.bulletins.in_doubt_until.lock().extend(doubts);
-                parts.backlog.bulletins.note_overwrites(used_before_overwrites.0, now + parts.settings.lease);
+                parts.backlog.bulletins.note_overwrites(overwriting.0, now + parts.settings.lease);
                 self.with_roster(|roster| {
                     roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {

@@ -95,10 +95,10 @@ impl Model {
         }
         let binds = |versions: &Vec<Version>| {
             let at = versions.partition_point(|version| version.change < change);
-            let Some([old, new]) = versions.get(at.wrapping_sub(1)..=at) else { return false };
+            let old = versions[..at].iter().rfind(|it| self.history[it.change].fate != Fate::Lost);
+            let Some((old, new)) = old.zip(versions.get(at)) else { return false };
             let is_moved = new.kind == FileType::Directory && !new.names.is_empty() && new.names != old.names;
             new.change == change
-                && self.history[old.change].fate != Fate::Lost
                 && matches!(self.history[versions[0].change].fate, Fate::DurableSince(since) if since < began)
                 && (is_moved || !new.names.is_empty() && old.mode & !new.mode & READ != 0)
         };

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use shoal_env::Mark;
 use shoal_format::quota::Problem;
-use shoal_node::{Amount, Caller, LimitChange, New, Node, Rename, Subject};
+use shoal_node::{Amount, Caller, LimitChange, New, Node, Rename, SetAttr, Subject};
 use shoal_sim::run_with;
 
 use super::*;
@@ -166,5 +166,114 @@ fn a_queue_between_two_nodes_that_stays_within_its_quota_is_never_refused() {
                 other.unlink(dir, name.to_string().as_bytes()).await.unwrap();
             }
         }
+    });
+}
+
+const MIB: u64 = 1 << 20;
+
+fn bytes(most: u64) -> LimitChange {
+    LimitChange { files: None, bytes: Some(Some(most)) }
+}
+
+async fn resize(node: &Node, ino: Ino, size: u64) -> Result<(), Error> {
+    node.set_attr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await.map(drop)
+}
+
+/// It is left open.
+async fn file_of(node: &Node, dir: Ino, name: &str, size: u64) -> Ino {
+    let file = node.create(dir, name.as_bytes(), New { open: true, ..New::file(0o644) }).await.unwrap();
+    resize(node, file.ino, size).await.unwrap();
+    file.ino
+}
+
+#[test]
+fn an_emptied_log_gives_later_files_no_room_beyond_a_quota() {
+    for places in 0..8 {
+        unjudged(small(), async |cluster, nodes, dir| {
+            let [logger, first, second] = [1, 2, 4].map(|bit| &nodes[usize::from(places & bit > 0)]);
+            let log = file_of(logger, dir, "log", 100 * MIB).await;
+            logger.change_quota(Subject::Tree(dir), bytes(8 * MIB)).await.unwrap();
+            resize(logger, log, 0).await.unwrap();
+            let emptied = file_of(first, dir, "first", 8 * MIB).await;
+            resize(first, emptied, 0).await.unwrap();
+            file_of(second, dir, "second", 8 * MIB).await;
+            cluster.world.sleep(2 * SECOND).await;
+            assert_eq!(resize(first, emptied, 8 * MIB).await, Err(EXCEEDED));
+            resize(logger, log, 92 * MIB).await.unwrap();
+            assert_eq!(resize(logger, log, 100 * MIB).await, Err(EXCEEDED));
+        });
+    }
+}
+
+#[test]
+fn overwrites_beyond_a_quota_may_overlap_for_long_and_beside_small_changes() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        let first = file_of(&one, dir, "first", 20 * MIB).await;
+        let second = file_of(&other, dir, "second", 20 * MIB).await;
+        one.change_quota(Subject::Tree(dir), bytes(8 * MIB)).await.unwrap();
+        for (node, file) in [(&one, first), (&other, second)] {
+            resize(node, file, 0).await.unwrap();
+            cluster.world.sleep(20 * SECOND).await;
+        }
+        file_of(&other, dir, "note", 1000).await;
+        for (node, file) in [(&one, first), (&other, second)] {
+            resize(node, file, 19 * MIB).await.unwrap();
+            cluster.world.sleep(20 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn nothing_enters_a_full_tree_while_it_or_one_around_it_is_relabelled() {
+    for is_moved in [false, true] {
+        unjudged(small(), async |cluster, [one, other], outer| {
+            let inner = directory(&one, outer, "inner").await;
+            let elsewhere = directory(&one, Ino::ROOT, "elsewhere").await;
+            let inbox = directory(&other, Ino::ROOT, "inbox").await;
+            for name in 0..300 {
+                directory(&one, inner, &format!("dir-{name}")).await;
+            }
+            file_of(&one, inner, "full", 4 * MIB).await;
+            file_of(&other, inbox, "single", 4 * MIB).await;
+            let linked = file_of(&other, inbox, "linked", 4 * MIB).await;
+            other.link(linked, inbox, b"twin").await.unwrap();
+            one.change_quota(Subject::Tree(inner), bytes(4 * MIB)).await.unwrap();
+            one.change_quota(Subject::Tree(elsewhere), bytes(1 << 40)).await.unwrap();
+            let relabelling = async {
+                if is_moved {
+                    one.rename(Ino::ROOT, b"tree", elsewhere, b"tree", Rename::NoReplace).await.map(drop)
+                } else {
+                    one.change_quota(Subject::Tree(outer), bytes(1 << 40)).await
+                }
+            };
+            let entering = async {
+                for _ in 0..200 {
+                    for name in [b"single", b"linked"] {
+                        assert!(other.rename(inbox, name, inner, name, Rename::NoReplace).await.is_err());
+                    }
+                    assert!(other.link(linked, inner, b"third").await.is_err());
+                    cluster.world.sleep(SECOND / 100).await;
+                }
+            };
+            futures::join!(relabelling, entering).0.unwrap();
+        });
+    }
+}
+
+#[test]
+fn files_move_within_a_full_tree_that_is_still_being_counted() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        let from = directory(&one, dir, "from").await;
+        create(&one, dir, 0..3000).await.unwrap();
+        create(&one, from, 0..200).await.unwrap();
+        let moving = async {
+            for name in (0..200).map(|name| name.to_string()) {
+                let new = format!("moved-{name}");
+                other.rename(from, name.as_bytes(), dir, new.as_bytes(), Rename::NoReplace).await.unwrap();
+                cluster.world.sleep(SECOND / 200).await;
+            }
+        };
+        futures::join!(one.change_quota(Subject::Tree(dir), files(10)), moving).0.unwrap();
+        assert_eq!(used(&other).await, [3200]);
     });
 }
