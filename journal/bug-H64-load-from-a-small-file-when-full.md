@@ -10,6 +10,7 @@ Faults that may be stores can spend 16 pages at most. The other 8 are for descri
 
 **What is left.** Once a node's stores have spent their part, a load through a descriptor with `O_RDWR` still fails, until there is room again. So does any load, if eight more files have been read through one descriptor and then stored to through another.
 Linux tells a FUSE server of no store until its write-back. So only charging every small file for its full size, uncompressed, would end this. That would take a new ledger, and would do nothing for the files that exist. It wasn't tried.
+No other rule can do: a load and a store look alike, so each page that is given may take from the reserve, and that is finite. `sendfile` no longer fails, since its pages can't be stored to.
 
 **Tests.** The trial `load-from-a-small-file-when-full` fails without the fix. `load-through-a-writable-mapping-when-full` shows the rest, and is expected to fail.
 

@@ -175,6 +175,9 @@ enum Command {
     /// Started by `mount`
     #[command(hide = true)]
     PageTester,
+    /// Started by `mount`
+    #[command(hide = true)]
+    UmountHook { path: String },
     /// Started by a warden's sentinel
     #[command(hide = true)]
     LastWarden,
@@ -228,6 +231,7 @@ impl Command {
             Command::Warden { keys } => Ok(shoal_fuse::run_warden(keys.as_deref())?),
             Command::LastWarden => Ok(shoal_fuse::run_last_warden()?),
             Command::PageTester => Ok(shoal_fuse::run_page_tester()?),
+            Command::UmountHook { path } => Ok(shoal_fuse::run_umount_hook(&path)?),
             Command::Peeker => Ok(shoal_fuse::run_peeker()?),
             Command::Bench(bench) => bench.run(),
         }

@@ -1,8 +1,8 @@
 //! Finds out whether the mount has a *copy*: a bind mount at another place, in any mount namespace.
 //!
-//! The kernel syncs only when the last is unmounted, and tells us nothing of the others. So while there is a copy, each change is
-//! committed before its answer. Our own table of mounts announces its changes. Nothing announces a new namespace, so the
-//! tables are also read again now and then while changes come.
+//! The kernel syncs only when the last is unmounted, and we hear of no other `umount` but the mount's own (`umount_hook`). So while
+//! there is a copy, each change is committed before its answer. Our own table of mounts announces its changes. Nothing announces a
+//! new namespace, so the tables are also read again now and then while changes come.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -84,7 +84,8 @@ impl Copies {
 /// A new namespace inherits every mount at its place. That doesn't count, or any sandboxed program would slow the mount down.
 fn search((major, minor): (u32, u32)) -> bool {
     let (device, mut namespaces, mut places) = (format!("{major}:{minor}"), BTreeSet::new(), BTreeSet::new());
-    for process in entrance::processes() {
+    // We come first, since another process of our namespace may have a root beneath which there is no mount.
+    for process in [std::process::id()].into_iter().chain(entrance::processes()) {
         if std::fs::read_link(format!("/proc/{process}/ns/mnt")).is_ok_and(|it| namespaces.insert(it)) {
             let table = mount_table::read(process).into_iter().flatten();
             places.extend(table.filter(|mount| mount.device == device.as_bytes()).take(2).map(|it| it.at));

@@ -79,6 +79,7 @@ mod staggered;
 mod submissions;
 mod sure_size;
 mod sweep;
+mod umount_hook;
 mod unlinkers;
 mod unseen;
 mod vouching;
@@ -121,6 +122,7 @@ pub use crate::sentinel::abort_if_abandoned;
 pub use crate::snapshots::{
     create_snapshot, delete_snapshot, is_in_snapshots, is_snapshot_of_copy, snapshots,
 };
+pub use crate::umount_hook::run as run_umount_hook;
 use crate::warden::Warden;
 pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 
@@ -157,7 +159,8 @@ pub struct Mount {
 
 impl Mount {
     /// Blocks until the mount can be used, so it is no work for an executor. It replaces a dead one. `program` must call [`run_warden`].
-    /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
+    /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`];
+    /// given `umount-hook`, [`run_umount_hook`]; and given `last-warden`, [`run_last_warden`].
     pub fn new(
         node: Node,
         mut point: MountPoint,

@@ -58,6 +58,7 @@ use crate::revoker::Revoker;
 use crate::rings::Rings;
 use crate::shares::Shares;
 use crate::sightings::Sightings;
+use crate::umount_hook::UmountHook;
 use crate::unlinkers::Unlinkers;
 use crate::unseen::Unseen;
 use crate::warden::Warden;
@@ -105,6 +106,7 @@ pub struct Mounted {
     measuring: futures::lock::Mutex<()>,
     clearers: Arc<Clearers>,
     copies: Arc<Copies>,
+    pub umount_hook: Arc<UmountHook>,
     unguarded: Unguarded,
 }
 
@@ -164,6 +166,7 @@ impl Mounted {
             measuring,
             clearers: Arc::default(),
             copies: Copies::new(),
+            umount_hook: Arc::default(),
             unguarded: Unguarded::default(),
         }
     }
@@ -173,14 +176,30 @@ impl Mounted {
         let is_due = self.terms.commits_each_change()
             || self.revoker.entrance.side_door.get().is_some_and(|door| door.is_open())
             || self.is_umount_unheard().await;
-        if is_due { Box::pin(self.node.commit_now()).await } else { Ok(()) }
+        if is_due {
+            return Box::pin(self.node.commit_now()).await;
+        }
+        self.hook_umount(|| self.node.has_unsaved()).await;
+        Ok(())
+    }
+
+    /// Comes before an answer that leaves anything unsaved, or lets a program make changes without asking.
+    async fn hook_umount(&self, is_needed: impl FnOnce() -> bool) {
+        if !self.terms.options.only_fsync_saves {
+            self.umount_hook.set(self.node.env(), &self.revoker.entrance, is_needed).await;
+        }
     }
 
     async fn is_umount_unheard(&self) -> bool {
-        match self.device().filter(|_| !self.terms.options.only_fsync_saves) {
-            Some(device) => self.copies.may_exist(self.node.env(), device).await,
-            None => false,
+        let Some(device) = self.device().filter(|_| !self.terms.options.only_fsync_saves) else {
+            return false;
+        };
+        let may_have_copy = self.copies.may_exist(self.node.env(), device).await;
+        if may_have_copy {
+            // A call in a ring returns before it is committed.
+            self.rings.end_leases();
         }
+        may_have_copy
     }
 
     pub fn share(self) -> Arc<Self> {

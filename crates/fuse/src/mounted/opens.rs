@@ -204,6 +204,7 @@ impl Mounted {
 
     /// For an `open` of the twin that could be mapped for writing.
     pub async fn open_for_stores(&self, ino: Ino) -> Result<()> {
+        self.hook_umount(|| true).await;
         self.node.add_writable(ino);
         if !self.node.has_twin_pages(ino) {
             return Ok(());

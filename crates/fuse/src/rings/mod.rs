@@ -139,6 +139,11 @@ impl Rings {
         outcome
     }
 
+    pub fn end_leases(&self) {
+        let programs = self.programs.lock().clone();
+        programs.iter().for_each(|program| program.ring.end_leases());
+    }
+
     /// For when the mount has ended.
     pub fn stop(&self) {
         self.has_stopped.store(true, SeqCst);

@@ -23,7 +23,7 @@ use shoal_node::{Attr, Error, Node, Result};
 use self::directories::Directories;
 pub use self::manage::{create_snapshot, delete_snapshot, is_snapshot_of_copy, snapshots};
 use self::numbers::{DIRECTORY, InUse};
-pub use self::numbers::{Prefix, is_ours as is_in_snapshots};
+pub use self::numbers::{HOOK, Prefix, is_ours as is_in_snapshots};
 pub use self::router::Router;
 use crate::convert;
 use crate::mounted::Mounted;

@@ -1,4 +1,4 @@
-//! Answers each request that is for a snapshot's inode, and passes the others on to the live volume.
+//! Answers each request that is for a snapshot's inode or for the [`HOOK`], and passes the others on to the live volume.
 
 use std::ffi::OsStr;
 use std::io;
@@ -11,13 +11,13 @@ use futures::FutureExt;
 use shoal_env::Lane;
 use shoal_format::Ino;
 
-use super::{DIRECTORY, Located, Snapshots, kept_for, manage, numbers};
+use super::{DIRECTORY, HOOK, Located, Snapshots, kept_for, manage, numbers};
 use crate::convert::{self, ino};
 use crate::killed::unless_killed;
 use crate::mounted::{FOR_RUNNING, send_parts, send_xattr};
 use crate::owners::Asker;
 use crate::requests::{Requests, park};
-use crate::{VOLUME_XATTR, control};
+use crate::{VOLUME_XATTR, control, umount_hook};
 
 pub struct Router {
     live: Requests,
@@ -138,7 +138,9 @@ impl Filesystem for Router {
 
     route! { self, request;
         lookup(dir: INodeNo, name: &OsStr, reply: ReplyEntry) [dir] => {
-            if ino(dir) == DIRECTORY && name == ".." {
+            if ino(dir) == HOOK {
+                return umount_hook::send_entry(reply);
+            } else if ino(dir) == DIRECTORY && name == ".." {
                 return self.live.lookup(request, INodeNo::ROOT, ".".as_ref(), reply);
             }
             let (asker, name) = (Asker::of(request), name.as_bytes().to_vec());
@@ -147,15 +149,20 @@ impl Filesystem for Router {
                 Err(substitute) => substitute.send(reply),
             })
         };
-        forget(file: INodeNo, count: u64) [file] => self.snapshots.in_use.forget(ino(file), count);
-        getattr(file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) [file] =>
-            answer!(self, request, reply, |fs| fs.attr(ino(file)).await, |attr| reply.attr(&kept_for(ino(file)), &attr));
+        forget(file: INodeNo, count: u64) [file] => if ino(file) != HOOK { self.snapshots.in_use.forget(ino(file), count) };
+        getattr(file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) [file] => if ino(file) == HOOK {
+            umount_hook::send_attr(reply)
+        } else {
+            answer!(self, request, reply, |fs| fs.attr(ino(file)).await, |attr| reply.attr(&kept_for(ino(file)), &attr))
+        };
         readlink(file: INodeNo, reply: ReplyData) [file] => answer!(self, request, reply, |fs| {
             let Located { view, ino, .. } = fs.locate(ino(file)).await?;
             view.read_link(ino).await
         }, |target| reply.data(&target));
         getxattr(file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) [file] => {
-            if [VOLUME_XATTR, shoal_ring::ADDRESS_XATTR].iter().any(|of_mount| of_mount.to_bytes() == name.as_bytes()) {
+            if ino(file) == HOOK {
+                return reply.error(Errno::ENODATA);
+            } else if [VOLUME_XATTR, shoal_ring::ADDRESS_XATTR].iter().any(|of_mount| of_mount.to_bytes() == name.as_bytes()) {
                 return self.live.getxattr(request, INodeNo::ROOT, name, room, reply);
             }
             let name = name.as_bytes().to_vec();
@@ -168,7 +175,9 @@ impl Filesystem for Router {
         };
 
         open(file: INodeNo, flags: OpenFlags, drop_privileges: bool, reply: ReplyOpen) [file] => {
-            if flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY {
+            if ino(file) == HOOK {
+                return reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
+            } else if flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY {
                 return reply.error(convert::errno(&self.snapshots.mounted.refusal_of_open(shoal_node::Error::ReadOnlyMount)));
             }
             answer!(self, request, reply, |fs| if flags.0 & FOR_RUNNING == 0 { Ok(()) } else { fs.check_run(ino(file)).await },
@@ -184,7 +193,16 @@ impl Filesystem for Router {
                 let Located { view, ino, .. } = fs.locate(ino(file)).await?;
                 view.seek(ino, offset, convert::whence(whence)).await
             }, |found| reply.offset(found));
-        flush(file: INodeNo, by: FileHandle, owner: LockOwner, reply: ReplyEmpty) [file] => reply.ok();
+        flush(file: INodeNo, by: FileHandle, owner: LockOwner, reply: ReplyEmpty) [file] => if ino(file) == HOOK {
+            let mounted = self.snapshots.mounted.clone();
+            self.snapshots.mounted.node.env().detach(Lane::Prompt, async move {
+                mounted.umount_hook.note_flushed();
+                mounted.save_before_ending().await;
+                reply.ok()
+            })
+        } else {
+            reply.ok()
+        };
         release(file: INodeNo, by: FileHandle, flags: OpenFlags, owner: Option<LockOwner>, flush: bool, reply: ReplyEmpty) [file] => reply.ok();
         // The kernel then copies by reading and writing.
         copy_file_range(from: INodeNo, reader: FileHandle, at: u64, to: INodeNo, writer: FileHandle, to_at: u64, len: u64,
@@ -220,7 +238,9 @@ impl Filesystem for Router {
         fsync(file: INodeNo, by: FileHandle, only_data: bool, reply: ReplyEmpty) [file] => self.live.syncfs(request, INodeNo::ROOT, reply);
         fsyncdir(dir: INodeNo, by: FileHandle, only_data: bool, reply: ReplyEmpty) [dir] => self.live.syncfs(request, INodeNo::ROOT, reply);
         syncfs(file: INodeNo, reply: ReplyEmpty) [] => ();
-        statfs(file: INodeNo, reply: ReplyStatfs) [file] => self.live.statfs(request, INodeNo::ROOT, reply);
+        // After this error the kernel writes no accounts.
+        statfs(file: INodeNo, reply: ReplyStatfs) [file] =>
+            if ino(file) == HOOK { reply.error(Errno::EPERM) } else { self.live.statfs(request, INodeNo::ROOT, reply) };
 
         setattr(file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool, reply: ReplyAttr) [file] => reply.error(Errno::EROFS);
         setxattr(file: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, at: u32, drop_sgid: bool, reply: ReplyEmpty) [file] =>
