@@ -4,9 +4,6 @@
 
 | Area | Suspicion |
 |---|---|
-| H623, *read* | A mount that opens a file every few seconds never shortens its list of the kernel's files. If it is stopped, it may hold up every file |
-| H623, *read* | With such a list, a `flock` on a file that it never opened may end a paused mount after a failover |
-| H623, *read* | An `open` for reading now needs room in the journal, so it may wait while merging is held |
 | F309 | Under servers of 0.2.0, a paused node with 2,000 dirty pages still loses its mount |
 | Mappings | Reads into mappings beside remapping stalled for one or two leases, with no fault |
 | Disks | A false `data_damaged` was logged once during `remove-disk` |

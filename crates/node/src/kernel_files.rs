@@ -1,7 +1,8 @@
 //! Has the journal list each file before the kernel is given it ([`shoal_format::kernel_files`]).
 //!
 //! The first few are listed one by one. After that each takes ever more neighbours along, so a walk through any tree waits
-//! for the journal only so often. Once it has been quiet for a while, the list is cut back to what is still kept.
+//! for the journal only so often. Every two leases the list is cut back to what is still kept or was just asked for, unless
+//! such a walk is going on.
 //!
 //! Invariant: the journal has no list for this incarnation, or one with all that both `listed` and `sent` have.
 
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rangemap::RangeSet;
 use shoal_env::Instant;
@@ -39,12 +41,29 @@ pub struct Listing {
     missing: BTreeSet<(Ino, Keeps)>,
     /// How many [`Listed`] each file has.
     callers: BTreeMap<Ino, u32>,
-    /// When a file was last asked for, or the list cut back.
+    /// When a file was last asked for.
     last_used: Instant,
+    period: Period,
     /// When programs that had ended were last taken off.
     last_forgotten: Instant,
     /// How many lists have added files since the last was cut back.
     additions: u32,
+}
+
+/// The time since the list was last due to be cut back.
+#[derive(Default)]
+struct Period {
+    began: Instant,
+    /// What has been asked for, until that is more than a list can name singly.
+    asked: BTreeSet<(Ino, Keeps)>,
+    /// How long the journal has taken over lists.
+    waited: Duration,
+}
+
+impl Period {
+    fn is_full(&self) -> bool {
+        self.asked.len() > KernelFiles::MAX_RANGES
+    }
 }
 
 impl Listing {
@@ -88,7 +107,15 @@ impl State {
         let Self { listing, news, promises, programs, .. } = self;
         let is_first = !listing.is_wanted;
         listing.is_wanted |= news.wants_kernel_files.0;
-        let cuts_back = is_first || now - listing.last_used > 2 * lease;
+        let is_quiet = is_first || now - listing.last_used > 2 * lease;
+        if is_quiet {
+            (listing.period, listing.last_used) = (Period { began: now, ..Period::default() }, now);
+        }
+        // On a slow disk even a walk asks for few files.
+        let calm = (now - listing.period.began > 2 * lease)
+            .then(|| std::mem::replace(&mut listing.period, Period { began: now, ..Period::default() }))
+            .filter(|period| !period.is_full() && period.waited < lease / 2);
+        let cuts_back = is_quiet || calm.is_some();
         let forgets_programs = now - listing.last_forgotten > lease / 4;
         let has_programs = !listing.sent.of(Keeps::Program).is_empty();
         let must_send = !listing.missing.is_empty() || listing.sent_as != Some(who);
@@ -109,7 +136,8 @@ impl State {
             listing.last_forgotten = now;
         }
         if cuts_back {
-            (listing.additions, listing.last_used) = (0, now);
+            listing.additions = 0;
+            calm.iter().flat_map(|period| &period.asked).for_each(|kept| add(*kept, 1));
             listing.callers.keys().for_each(|ino| add((*ino, Keeps::Acls), 1));
             listing.open.iter().for_each(|kept| add(*kept, 1));
             promises.within(&range::all()).for_each(|key| add((key.ino, Keeps::Acls), 1));
@@ -140,6 +168,10 @@ impl Core {
         self.with(|State { listing, opens, .. }| {
             *listing.callers.entry(ino).or_default() += 1;
             listing.last_used = self.env.now();
+            if !listing.period.is_full() {
+                let ways = ways.iter().filter(|keeps| **keeps != Keeps::Program);
+                listing.period.asked.extend(ways.map(|keeps| (ino, *keeps)));
+            }
             let lasting = ways.iter().filter(|keeps| matches!(keeps, Keeps::Contents | Keeps::Stores));
             listing.open.extend(lasting.filter(|_| opens.contains_key(&ino)).map(|keeps| (ino, *keeps)));
         });
@@ -177,11 +209,15 @@ pub async fn keep_listing(core: &Core) -> Infallible {
         let Ok(list) = core.env.timeout(core.with(|state| state.heartbeat_interval()), due).await else {
             continue;
         };
+        let began = core.env.now();
         // That fails only if the node has ended.
         if core.call(Call::KernelFiles(list.clone())).await.is_err() {
             return std::future::pending().await;
         }
-        core.with(|state| state.listing.listed = list);
+        core.with(|State { listing, .. }| {
+            listing.listed = list;
+            listing.period.waited += core.env.now() - began;
+        });
         core.signals.progress.raise();
     }
 }

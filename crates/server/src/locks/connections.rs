@@ -203,6 +203,16 @@ impl Locks {
         self.with(|state| state.file_locks.suspect(holder, list));
     }
 
+    /// From now on, others get the file locks that it is only suspected of.
+    pub fn take_file_locks_from(&self, holder: Holder) {
+        self.with(|state| state.file_locks.take_from(holder));
+    }
+
+    /// False if another may have had one of these `locks`.
+    pub fn stop_taking_file_locks_from(&self, holder: Holder, locks: &[FileLock]) -> bool {
+        self.with(|state| state.file_locks.stop_taking_from(holder, locks))
+    }
+
     /// The connection has broken.
     pub fn hang_up(&self, holder: Holder) {
         self.with(|state| {

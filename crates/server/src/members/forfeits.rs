@@ -13,6 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use shoal_env::{Mark, Milestone};
 use shoal_format::features::FORFEITS;
+use shoal_format::file_lock::FileLock;
 use shoal_format::forfeit::{Declaration, WHILE_LINGERING};
 use shoal_format::lock::Mode;
 use shoal_format::record::{Record, Refusal};
@@ -76,6 +77,14 @@ impl Members {
         false
     }
 
+    /// For a node that has a stand-in, and whose kernel keeps nothing.
+    pub(super) fn take_file_locks(&self, seat: &mut Seat) {
+        if let (Forfeit::UnderWay(_), Some(holder)) = (seat.forfeit, seat.holder) {
+            seat.takings += 1;
+            self.locks.take_file_locks_from(holder);
+        }
+    }
+
     /// Refused only if the node has been closed.
     pub(super) async fn begin_forfeit(&self, accused: Accused) -> Result<(), Refusal> {
         let who = accused.who;
@@ -102,6 +111,7 @@ impl Members {
         self: &Arc<Self>,
         who: Incarnation,
         locks: &[(KeyRange, Mode)],
+        file_locks: &[FileLock],
         attempt: u64,
     ) -> io::Result<Vec<(KeyRange, bool)>> {
         let too_late = || broken("the hello is too late");
@@ -118,6 +128,11 @@ impl Members {
                 return Ok(Vec::new());
             }
             before @ Some((Forfeit::UnderWay(token), false, _)) => {
+                let holder = self.with_roster(|roster| roster.latest_holder(who, attempt));
+                if !self.locks.stop_taking_file_locks_from(holder.ok_or_else(too_late)?, file_locks) {
+                    self.let_retire(who).await;
+                    return Ok(Vec::new());
+                }
                 let forfeited = self.stop_taking(Declaration { who, attempt, locks: locks.into() }).await;
                 let forfeited = forfeited.ok_or_else(too_late)?;
                 if !forfeited.is_empty() {
@@ -148,8 +163,7 @@ impl Members {
     async fn stop_taking(&self, declaration: Declaration) -> Option<Vec<(KeyRange, bool)>> {
         let who = declaration.who;
         let (here, elsewhere) = self.with_roster(|roster| {
-            let holder =
-                roster.seats.get(&who)?.holder.filter(|_| !roster.is_too_late(who, declaration.attempt))?;
+            let holder = roster.latest_holder(who, declaration.attempt)?;
             // Or a reader that goes through its files would take more before each of its hellos.
             if roster.excuse_long_hello(who) {
                 roster.hear(who, self.env.now());

@@ -347,11 +347,14 @@ fn judge(
             seat.undeclared && awaited.undeclared
                 || seat.holder.is_some_and(|it| awaited.holders.contains(&it))
         };
-        let is_fence_needed = is_among(&file_locks)
+        // A stand-in's file locks are only a guess.
+        let is_suspected = is_among(&file_locks) && seat.stood_in_with.is_some() && !seat.undeclared;
+        let is_fence_needed = is_among(&file_locks) && !is_suspected
             || are_keys_needed
                 && (members.lock_servers.await_hello_of(*who) || members.notices.awaits_commit_of(*who));
-        let is_needed =
-            is_fence_needed || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who));
+        let is_needed = is_fence_needed
+            || is_suspected
+            || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who));
         let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let lingers = members.wardens.lingers(*who, seat);
@@ -396,6 +399,9 @@ fn judge(
             "it didn't come back after a failover"
         } else if is_needed && is_to_blame {
             if !is_fence_needed && may_come_back && members.is_worth_keeping(*who, seat) {
+                if is_suspected {
+                    members.take_file_locks(seat);
+                }
                 if members.take_locks(*who, seat) {
                     seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
                     silent.push((members.accuse(*who, LOCKS_NEEDED, now - seat.last_heard), None));

@@ -149,6 +149,11 @@ impl Roster {
         self.seats.get(&who).is_some_and(|seat| seat.closing || attempt < seat.attempt)
     }
 
+    /// The holder that this hello would replace, unless it is too late.
+    pub(super) fn latest_holder(&self, who: Incarnation, attempt: u64) -> Option<Holder> {
+        self.seats.get(&who)?.holder.filter(|_| !self.is_too_late(who, attempt))
+    }
+
     /// Whether `who` may believe that it has locks which were taken.
     pub fn is_forfeiting(&self, who: Incarnation) -> bool {
         self.seats.get(&who).is_some_and(|seat| {

@@ -146,7 +146,7 @@ async fn answer(parts: &Arc<Parts>, hello: Hello, outbox: &Outbox) -> io::Result
             }
         }
         Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
-            let forfeited = parts.members.end_forfeit(who, &locks, attempt).await?;
+            let forfeited = parts.members.end_forfeit(who, &locks, &file_locks, attempt).await?;
             let last = parts.published.read().state.accounts.open(who).map(|it| (it.counter, it.last_commit));
             match last {
                 Ok(_) if forfeited.is_empty() => {

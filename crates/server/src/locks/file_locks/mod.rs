@@ -14,6 +14,7 @@
 //! As on Linux, only a lock that is held stands in anybody's way, and not one that is waited for.
 
 mod held;
+mod suspect;
 #[cfg(test)]
 mod tests;
 
@@ -24,11 +25,12 @@ use std::sync::Arc;
 use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner};
-use shoal_format::kernel_files::{Keeps, KernelFiles};
+use shoal_format::kernel_files::KernelFiles;
 use shoal_format::status::Wanted;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 
 use self::held::{Held, Owner};
+use self::suspect::Suspect;
 use super::{Holder, STEPS, Waiting};
 
 /// The locks in a call's way that are looked at, where one isn't enough.
@@ -39,8 +41,7 @@ const NOBODY: LockOwner = LockOwner { ino: Ino(0), family: Family::Flock, id: 0 
 #[derive(Default)]
 pub struct FileLocks {
     held: Held,
-    /// Holders that haven't said what they hold. It can be any lock on the files in their lists.
-    suspects: BTreeMap<Holder, Arc<KernelFiles>>,
+    suspects: BTreeMap<Holder, Suspect>,
     /// Calls that are not answered yet, by their tickets, which are in the order of arrival.
     requests: BTreeMap<u64, Request>,
     /// Their tickets by caller and id; by caller and owner's id, for those that wait under `fcntl`; and by blocker.
@@ -135,7 +136,24 @@ impl FileLocks {
     }
 
     pub fn suspect(&mut self, holder: Holder, list: Arc<KernelFiles>) {
-        self.suspects.insert(holder, list);
+        self.suspects.insert(holder, Suspect::new(list));
+    }
+
+    /// For a suspect that is fenced.
+    pub fn take_from(&mut self, holder: Holder) {
+        if let Some(suspect) = self.suspects.get_mut(&holder) {
+            suspect.yields = true;
+            self.wake((holder, NOBODY));
+            self.catch_up();
+        }
+    }
+
+    /// False if another may have had one of these `locks`.
+    pub fn stop_taking_from(&mut self, holder: Holder, locks: &[FileLock]) -> bool {
+        self.suspects.get_mut(&holder).is_none_or(|suspect| {
+            suspect.yields = false;
+            !locks.iter().any(|lock| suspect.may_have_lost(lock))
+        })
     }
 
     pub fn has_any(&self, holder: Holder) -> bool {
@@ -306,6 +324,7 @@ impl FileLocks {
                 let Request { from, id, call, .. } = self.remove(ticket);
                 if matches!(reply, Reply::Done) {
                     self.held.apply(from, &call);
+                    self.suspects.values_mut().for_each(|suspect| suspect.note(&call));
                 }
                 if let LockCall::Lower { owner, .. } = call {
                     self.wake((from, owner));
@@ -357,13 +376,9 @@ impl FileLocks {
     fn verdict(&self, request: &Request) -> Verdict {
         let in_the_way = self.in_the_way(request, if request.waits() { 1 } else { BLOCKERS });
         let Some(first) = in_the_way.first().map(|(holder, lock)| (*holder, lock.owner)) else {
-            let (LockOwner { ino, .. }, _) = request.call.subject();
-            let may_hold = |list: &KernelFiles| list.has(ino, Keeps::Contents);
-            return match self.suspects.iter().find(|(_, list)| may_hold(list)) {
-                Some((holder, _)) if !matches!(request.call, LockCall::Lower { .. }) => {
-                    Verdict::Wait((*holder, NOBODY))
-                }
-                _ => Verdict::Answer(Reply::Done),
+            return match self.suspects.iter().find(|(_, suspect)| suspect.holds_up(&request.call)) {
+                Some((holder, _)) => Verdict::Wait((*holder, NOBODY)),
+                None => Verdict::Answer(Reply::Done),
             };
         };
         if request.waits() {
