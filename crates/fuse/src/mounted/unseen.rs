@@ -48,7 +48,7 @@ impl Mounted {
         Locked(self, ino)
     }
 
-    pub(super) fn see_lock(&self, ino: Ino) {
+    pub fn see_lock(&self, ino: Ino) {
         self.kept_modes.see_lock(ino);
         self.forget_names_seen_in(ino);
     }

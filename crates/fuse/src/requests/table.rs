@@ -418,7 +418,9 @@ impl Filesystem for Requests {
         self.sync(request, reply, move |fs| async move { fs.sync_file(asker, ino(file), by).await });
     }
 
-    fn fsyncdir(&self, request: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsyncdir(&self, request: &Request, dir: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
+        // The kernel holds the directory's lock throughout.
+        self.mounted.see_lock(ino(dir));
         self.sync(request, reply, move |fs| async move { fs.sync(by).await });
     }
 
