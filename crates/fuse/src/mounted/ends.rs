@@ -272,6 +272,10 @@ impl Mounted {
         if attr.size == size {
             return Ok(Some(attr));
         }
+        // With no other node about, the kernel had the true size. So this is a program's.
+        if size < ENDLESS && node.follows(ino) && !node.has_shared(ino) {
+            return Ok(None);
+        }
         // The kernel disregards a look during a truncation. So a size is raised now, or lowered afterwards.
         if attr.size < size {
             self.look_between_writes(ino);
