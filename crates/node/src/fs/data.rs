@@ -15,7 +15,7 @@ use crate::locks::{BusyPages, PageUse, Side};
 use crate::orphans::Trimmer;
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
-use crate::{Attr, Error, Node, Result, Use};
+use crate::{Attr, Error, Node, Result};
 
 /// The most that one call copies. The caller can't be interrupted meanwhile.
 const COPY_STEP: u64 = 256 << 20;
@@ -119,7 +119,7 @@ impl Node {
             });
             let changed = changing.await;
             if matches!(changed, Err(Error::TextBusy)) {
-                _using = Some(Box::pin(self.begin_use_for(pages_of, ino, Use::Writing)).await?);
+                _using = Some(Box::pin(self.begin_writing(pages_of, ino)).await?);
                 continue;
             }
             match changed? {

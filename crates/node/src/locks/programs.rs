@@ -2,7 +2,7 @@
 //!
 //! Whoever begins the one first notes that here, and then asks the nodes that have the file open whether they are doing
 //! the other. So of two that begin together, at least one is refused. For a node without a lease, its warden's word counts,
-//! or else the last list of programs that it gave the leader.
+//! or else the last list of programs that it gave the leader. Nothing speaks for its writers, so those ask again once it is back.
 //!
 //! A writer needn't ask about a file that has never had an execute bit. A change that comes by no handle, as the library's
 //! do, counts as a writer while it lasts, and the next needn't ask again unless somebody has wanted to run the file since.
@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use shoal_env::Lane;
@@ -24,6 +25,9 @@ use crate::{Error, Node, Result};
 
 /// Forgetting that a file is idle costs one round trip.
 const MAX_IDLE: usize = 4096;
+/// A writer that asks again was there first, and must outlast callers that are only trying to run the file.
+const SECOND_TRIES: u32 = 24;
+const BETWEEN_TRIES: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Programs {
@@ -33,6 +37,8 @@ pub struct Programs {
     askers: Counts,
     /// Found not to be running. We have kept their `Open` keys and our lease since, so whoever would run one has had to tell us.
     idle: BTreeSet<Ino>,
+    /// They had writers here while we had no lease, and so may have been started elsewhere.
+    doubted: BTreeSet<Ino>,
     /// How often we may have missed notices.
     gaps: u64,
     /// What the leader takes to be running here. `None` if we can't be sure.
@@ -54,8 +60,17 @@ impl Programs {
 
     /// Those that are about to start count too.
     pub fn running(&self) -> impl Iterator<Item = Ino> {
-        let all = self.users.0.keys().chain(self.askers.0.keys());
-        all.filter(|(_, how)| *how == Use::Running).map(|(ino, _)| *ino)
+        self.uses().filter(|(_, how)| *how == Use::Running).map(|(ino, _)| ino)
+    }
+
+    fn uses(&self) -> impl Iterator<Item = (Ino, Use)> {
+        self.users.0.keys().chain(self.askers.0.keys()).copied()
+    }
+
+    /// Nobody has waited for our answers.
+    pub fn note_lapse(&mut self) {
+        self.doubted = self.uses().filter(|(_, how)| *how != Use::Running).map(|(ino, _)| ino).collect();
+        self.note_gap();
     }
 
     pub fn note_gap(&mut self) {
@@ -148,9 +163,9 @@ impl State {
 impl File {
     /// Comes before its contents change. If this fails, the change is made again as a writer's, or refused.
     pub(crate) fn check_not_running(&self, txn: &Txn) -> Step<()> {
-        let Programs { users, idle, .. } = &txn.state.programs;
-        let is_unsure =
-            self.was_executable && !users.has((self.ino, Use::Writing)) && !idle.contains(&self.ino);
+        let Programs { users, idle, doubted, .. } = &txn.state.programs;
+        let has_writer = || users.has((self.ino, Use::Writing)) && !doubted.contains(&self.ino);
+        let is_unsure = self.was_executable && !has_writer() && !idle.contains(&self.ino);
         if is_unsure { Err(Error::TextBusy.into()) } else { Ok(()) }
     }
 }
@@ -171,8 +186,21 @@ impl Node {
         self.begin_use_for(None, ino, wanted).await
     }
 
-    /// The same, with `pages_of` as for [`Core::transact_for`].
-    pub(crate) async fn begin_use_for(&self, pages_of: Option<Ino>, ino: Ino, wanted: Use) -> Result<Using> {
+    /// For a change that [`File::check_not_running`] has refused.
+    pub(crate) async fn begin_writing(&self, pages_of: Option<Ino>, ino: Ino) -> Result<Using> {
+        for _ in 0..SECOND_TRIES {
+            match self.begin_use_for(pages_of, ino, Use::Writing).await {
+                Err(Error::TextBusy) if self.core.with(|it| it.programs.users.has((ino, Use::Writing))) => {
+                    self.core.env.sleep(BETWEEN_TRIES).await
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(Error::TextBusy)
+    }
+
+    /// As [`Node::begin_use`], with `pages_of` as for [`Core::transact_for`].
+    async fn begin_use_for(&self, pages_of: Option<Ino>, ino: Ino, wanted: Use) -> Result<Using> {
         if wanted != Use::Running {
             self.core.check_writable().await?;
         }
@@ -210,12 +238,11 @@ impl Node {
             programs.users.add(what);
             if wanted == Use::Running {
                 programs.idle.remove(&ino);
-            } else if is_program
-                && programs.gaps == gaps
-                && programs.idle.insert(ino)
-                && programs.idle.len() > MAX_IDLE
-            {
-                programs.idle.clear();
+            } else if is_program && programs.gaps == gaps {
+                programs.doubted.remove(&ino);
+                if programs.idle.insert(ino) && programs.idle.len() > MAX_IDLE {
+                    programs.idle.clear();
+                }
             }
         });
         using.is_granted = true;

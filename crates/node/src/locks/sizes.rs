@@ -101,7 +101,7 @@ impl State {
     /// For when a lease comes after a time without one.
     pub fn note_lapse(&mut self) {
         self.sizes.lapses += 1;
-        self.programs.note_gap();
+        self.programs.note_lapse();
         self.watchers.note_lapse();
         self.reopen_soon();
     }
