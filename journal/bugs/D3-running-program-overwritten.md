@@ -8,7 +8,7 @@
 
 **Fix.** The node lists its running programs for its warden, which names them to the leader before it says that the kernel's cache is empty. The leader waits for that word, without which the trial still failed 2 runs of 4, and answers for that node (`server/members/wardens.rs`).
 A machine that is cut off has no warden to speak for it. So the node itself gives the leader that list before a program starts, and with the next heartbeat after one ends (`node/locks/programs.rs`).
-A new leader lacks it, and goes by [the list in the journal](H623-a-stopped-node-holds-up-a-failover.md), which has up to 128 programs of each mount, and those that ended in the last quarter of a lease.
+A new leader lacks it, and goes by [the list in the journal](H623-a-stopped-node-holds-up-a-failover.md), which has each mount's programs, and those that ended in the last quarter of a lease.
 
 **Tests.** `running-program-is-overwritten`, `running-program-on-a-cut-off-node` and `running-program-cut-off-across-a-failover`.
 

@@ -42,12 +42,12 @@ pub async fn unless_killed_first<T>(
     shoal_node::while_unmade(change, async { Box::pin(death_of(env, thread)).await }).await
 }
 
-/// For a sync, which goes on without its caller: others may be waiting for its steps.
-pub async fn outliving(
+/// For work that goes on without its caller. Others may be waiting for a sync's steps.
+pub async fn outliving<T: 'static>(
     env: &Env,
     thread: u32,
-    sync: impl Future<Output = Result<()>> + Send + 'static,
-) -> Result<()> {
+    sync: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
     match select(sync.boxed(), pin!(death_of(env, thread))).await {
         Either::Left((synced, _)) => synced,
         Either::Right(((), sync)) => {

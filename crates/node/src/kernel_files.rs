@@ -68,11 +68,7 @@ impl Period {
 
 impl Listing {
     fn has(&self, ino: Ino, keeps: Keeps) -> bool {
-        let has = |list: &KernelFiles| {
-            // Programs must be named exactly, so there may be no room for one.
-            list.has(ino, keeps) || keeps == Keeps::Program && list.of(keeps).len() == KernelFiles::MAX_RANGES
-        };
-        !self.is_wanted || has(&self.listed) && has(&self.sent)
+        !self.is_wanted || self.listed.has(ino, keeps) && self.sent.has(ino, keeps)
     }
 
     pub fn closed(&mut self, ino: Ino) {
@@ -147,12 +143,7 @@ impl State {
         for (ino, keeps) in std::mem::take(&mut listing.missing) {
             add((ino, keeps), if keeps == Keeps::Program { 1 } else { width });
         }
-        let ranges = Keeps::ALL.map(|keeps| match &sets[keeps as usize] {
-            programs if keeps == Keeps::Program => {
-                programs.iter().take(KernelFiles::MAX_RANGES).cloned().collect()
-            }
-            files => bounded(files),
-        });
+        let ranges = sets.each_ref().map(bounded);
         if !must_send && ranges == listing.sent.ranges {
             return None;
         }

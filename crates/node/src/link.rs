@@ -254,6 +254,10 @@ impl Link {
         self.outbox.as_ref().map(Outbox::protocol)
     }
 
+    pub fn outbox(&self) -> Option<&Outbox> {
+        self.outbox.as_ref()
+    }
+
     /// To the leader. With no connection, this does nothing.
     pub fn send(&self, message: &ToServer) {
         if let Some(outbox) = &self.outbox {

@@ -271,6 +271,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
     core.with(|state| {
         core.env.witness(shoal_env::Milestone::Became(who));
         state.life = Some(Life { who, slot, volume, lease, heartbeat, max_commit });
+        state.programs.tell_again(&outbox);
         state.link.connect(outbox, lock_map, core.env.now());
         state.hear(news);
         state.drop_snapshot_list();

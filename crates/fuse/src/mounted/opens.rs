@@ -8,6 +8,7 @@ use shoal_node::{Attr, Error, Keeps, New, Node, Result, SetAttr, Side, Use, Usin
 
 use super::Mounted;
 use crate::control::Conversation;
+use crate::killed::{outliving, unless_dead};
 use crate::listing::Listing;
 use crate::owners::Asker;
 use crate::pages::Creator;
@@ -140,7 +141,7 @@ impl Mounted {
     ) -> Result<(FileHandle, Option<u32>)> {
         let account = asker.account();
         self.check_room(account, Some(ino), flags)?;
-        let _using = self.begin_use(ino, flags).await?;
+        let _using = self.begin_use(asker, ino, flags).await?;
         let is_offline = self.node.open_unstaged(ino).await?;
         self.before_opening(ino, flags).await;
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
@@ -176,7 +177,8 @@ impl Mounted {
             Some(_) => &[Keeps::Contents, Keeps::Stores],
             None => &[Keeps::Contents],
         };
-        Box::pin(self.node.list_for_kernel(ino, ways)).await.inspect_err(|_| self.abandon(ino, handle))?;
+        let listing = unless_dead(self.node.env(), thread, self.node.list_for_kernel(ino, ways));
+        Box::pin(listing).await.inspect_err(|_| self.abandon(ino, handle))?;
         loop {
             let lent = self.twins.lend(self.node.env(), ino, handle, thread).await;
             match lent.inspect_err(|_| self.abandon(ino, handle))? {
@@ -213,7 +215,7 @@ impl Mounted {
     }
 
     /// The result must be kept until the handle has been made.
-    async fn begin_use(&self, ino: Ino, flags: i32) -> Result<Option<Using>> {
+    async fn begin_use(&self, asker: Asker, ino: Ino, flags: i32) -> Result<Option<Using>> {
         let wanted = match flags & libc::O_ACCMODE {
             _ if flags & FOR_RUNNING != 0 => Use::Running,
             libc::O_RDONLY => return Ok(None),
@@ -224,7 +226,9 @@ impl Mounted {
         if wanted == Use::Running && Box::pin(self.twins.lingers(self.node.env(), ino, writes)).await {
             return Err(Error::TextBusy);
         }
-        Box::pin(self.node.begin_use(ino, wanted)).await.map(Some)
+        let node = self.node.clone();
+        let asking = async move { node.begin_use(ino, wanted).await };
+        Box::pin(outliving(self.node.env(), asker.thread, asking)).await.map(Some)
     }
 
     /// For a description's last `close`. True if it may still be mapped. Otherwise it is to be ended.
@@ -330,7 +334,7 @@ impl Mounted {
         let drop_privileges = asker.thread == 0 || !asker.keeps_privileges();
         let set = SetAttr { size: Some(0), drop_privileges, ..SetAttr::default() };
         let finishing = async {
-            let using = self.begin_use(found.ino, flags).await?;
+            let using = self.begin_use(asker, found.ino, flags).await?;
             let truncate = |node: Node| {
                 let set = set.clone();
                 async move { node.set_attr(found.ino, set).await }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use shoal_env::Lane;
+use shoal_env::{Lane, Outbox};
 use shoal_format::flags::Protection;
 use shoal_format::wire::{Call, Notice, Reply, Ticket, ToServer, Use};
 use shoal_format::{Ino, Key, KeyRange};
@@ -73,6 +73,19 @@ impl Programs {
         self.note_gap();
     }
 
+    fn tell(&mut self, outbox: &Outbox) {
+        let running = Vec::from_iter(self.running());
+        if self.has_run_any && outbox.protocol() >= 17 && self.told.as_ref() != Some(&running) {
+            outbox.send(&ToServer::Running(self.told.insert(running).clone()));
+        }
+    }
+
+    /// For a new connection, before any call is sent again. The last may have lost a list.
+    pub fn tell_again(&mut self, outbox: &Outbox) {
+        self.told = None;
+        self.tell(outbox);
+    }
+
     pub fn note_gap(&mut self) {
         self.idle.clear();
         self.gaps += 1;
@@ -120,13 +133,7 @@ impl Drop for Using {
 impl State {
     /// Before a program starts, and with each heartbeat.
     pub fn tell_of_programs(&mut self) {
-        if !self.programs.has_run_any || self.link.protocol() < Some(17) {
-            return;
-        }
-        let (running, told) = (Vec::from_iter(self.programs.running()), &mut self.programs.told);
-        if told.as_ref() != Some(&running) {
-            self.link.send(&ToServer::Running(told.insert(running).clone()));
-        }
+        self.link.outbox().inspect(|outbox| self.programs.tell(outbox));
     }
 
     fn is_in_the_way(&mut self, ino: Ino, wanted: Use) -> bool {

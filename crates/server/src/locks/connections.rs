@@ -235,6 +235,11 @@ impl Locks {
         });
     }
 
+    /// Its node has nothing more to lose, so chores get its locks too.
+    pub fn give_up_on(&self, holder: Holder) {
+        self.lock().table.give_up_on(holder);
+    }
+
     /// Gives all that has been taken.
     pub fn stop_taking_from(&self, holder: Holder) -> Arc<Taken> {
         self.lock().table.stop_taking_from(holder)

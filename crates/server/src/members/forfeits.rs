@@ -33,7 +33,7 @@ pub enum Forfeit {
     UnderWay(u64),
     /// It has given up all that was taken, and no more is. If it falls silent before its welcome, it is closed.
     Ending(u64),
-    /// An earlier leader took locks while its kernel had yet to be cleared. It is closed once that is done.
+    /// It is closed once its kernel has been cleared. An earlier leader took locks from it, or we have [given up](Members::give_up_on).
     Inherited,
 }
 
@@ -69,6 +69,9 @@ impl Members {
             }
             (Forfeit::UnderWay(_) | Forfeit::Inherited, Some(holder)) if !seat.undeclared => {
                 seat.takings += 1;
+                if seat.forfeit == Forfeit::Inherited {
+                    self.locks.give_up_on(holder);
+                }
                 self.locks.take_from(holder);
                 self.lock_servers.take_from(who);
             }

@@ -352,12 +352,16 @@ fn judge(
         let is_fence_needed = is_among(&file_locks) && !is_suspected
             || are_keys_needed
                 && (members.lock_servers.await_hello_of(*who) || members.notices.awaits_commit_of(*who));
+        let lingers = members.wardens.lingers(*who, seat);
+        let is_overdue =
+            silence(seat) > settings.absence_timeout && *seat.commit_missed.lock() == Some(seat.last_heard);
         let is_needed = is_fence_needed
             || is_suspected
-            || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who));
+            || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who))
+            // Only a guard tells the next leader that this kernel may lack a size whose writer has gone.
+            || lingers && (is_overdue || members.notices.has_stand_ins());
         let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
-        let lingers = members.wardens.lingers(*who, seat);
         let may_come_back = silence(seat) <= settings.absence_timeout && seat.forfeit != Forfeit::Inherited;
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
@@ -386,6 +390,9 @@ fn judge(
                 }
             }
         {
+            if is_overdue {
+                Members::give_up_on(seat);
+            }
             match roster.lock_map {
                 Some(_) => {
                     members.lock_servers.complain("a node is stopped, and others need its locks".into())

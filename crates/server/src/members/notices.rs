@@ -20,6 +20,7 @@ use shoal_format::{Incarnation, Ino, Key};
 use tokio::sync::oneshot;
 
 use super::Members;
+use super::forfeits::Forfeit;
 use super::owed::Owed;
 use super::roster::{Roster, Seat};
 use crate::locks::{Holder, Locks};
@@ -181,10 +182,15 @@ impl Posted {
             };
             let mut is_lapsed = is_past(|lease| lease) && !lingers();
             let may_write = |holder| roster.lock_map.is_some() || self.members.locks.may_write(holder);
-            let may_have_changes = || seat.undeclared || seat.holder.is_some_and(may_write);
+            let may_have_changes = || {
+                seat.forfeit != Forfeit::Inherited && (seat.undeclared || seat.holder.is_some_and(may_write))
+            };
             if is_lapsed && self.notice.asks_for_commit() && !may_have_changes() {
                 continue;
-            } else if is_lapsed && self.notice == (Notice::Commit { is_binding: true }) {
+            } else if is_lapsed && self.notice.asks_for_commit() {
+                *seat.commit_missed.lock() = Some(seat.last_heard);
+            }
+            if is_lapsed && self.notice == (Notice::Commit { is_binding: true }) {
                 self.answers.owing.lock().insert(*who);
                 is_lapsed = false;
             }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shoal_env::{Instant, Outbox};
 use shoal_format::forfeit::WHILE_LINGERING;
 use shoal_format::kernel_files::KernelFiles;
@@ -52,6 +53,8 @@ pub struct Seat {
     /// Its list, if `holder` is a [stand-in](super::stand_ins), and who guards those files.
     pub(super) stood_in_with: Option<Arc<KernelFiles>>,
     pub guard: Option<Holder>,
+    /// Its `last_heard`, as of when somebody last lacked its commit.
+    pub(super) commit_missed: Mutex<Option<Instant>>,
     /// How often the taking of its locks has been begun or taken up again.
     pub takings: u64,
     /// As its heartbeats have said, for `status`.
@@ -79,6 +82,7 @@ impl Seat {
             forfeit: Forfeit::No,
             stood_in_with: None,
             guard: None,
+            commit_missed: Mutex::default(),
             has_unsafe_sendfile: false,
             served: None,
             moves_when_due: None,

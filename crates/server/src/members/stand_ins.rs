@@ -60,11 +60,10 @@ impl Members {
             // Another node may have made one of those files longer, and never told of it.
             let may_owe =
                 |other: &Incarnation| *other != who && (seat.undeclared || roster.seats.contains_key(other));
-            guard = Some(self.locks.enter_with(&guarded_keys(
-                &list,
-                roster.may_owe_notices.iter().any(may_owe),
-                end,
-            )));
+            // An earlier leader may have closed that node since.
+            let may_lack_sizes =
+                seat.forfeit == Forfeit::Inherited || roster.may_owe_notices.iter().any(may_owe);
+            guard = Some(self.locks.enter_with(&guarded_keys(&list, may_lack_sizes, end)));
         }
         if seat.undeclared {
             let holder = self.locks.enter_with(&[(range::inodes(Ino(0)..end), Mode::Exclusive)]);
@@ -77,6 +76,13 @@ impl Members {
         seat.holder.inspect(|holder| _ = roster.outboxes.remove(holder));
         self.end_recovery_if_due(roster);
         must_begin
+    }
+
+    /// For a node that has been absent for too long, and can't be closed yet. From now on nobody waits for its commit.
+    pub(super) fn give_up_on(seat: &mut Seat) {
+        if seat.guard.is_some() && matches!(seat.forfeit, Forfeit::UnderWay(_)) {
+            seat.forfeit = Forfeit::Inherited;
+        }
     }
 
     pub fn is_guarded(&self, who: Incarnation) -> bool {

@@ -251,7 +251,9 @@ impl Session<'_> {
             ToServer::LockServerLost(place) => {
                 self.with_roster(|roster| self.parts.members.lock_servers.note_lost(roster, place, self.who))?
             }
-            ToServer::Running(programs) => self.parts.members.note_running(self.who, programs),
+            ToServer::Running(programs) => {
+                self.with_roster(|_| self.parts.members.note_running(self.who, programs))?
+            }
             ToServer::Returned { was, is_done } => {
                 self.with_roster(|_| ())?;
                 self.parts.members.note_return(&was, is_done)

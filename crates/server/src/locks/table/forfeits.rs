@@ -22,6 +22,8 @@ pub struct Forfeits(BTreeMap<Holder, Forfeit>);
 #[derive(Default)]
 struct Forfeit {
     is_taking: bool,
+    /// It will never be welcomed again, so even a request that could do without may have its locks.
+    is_for_good: bool,
     taken: Arc<Taken>,
 }
 
@@ -49,6 +51,10 @@ impl Forfeits {
         self.0.remove(&holder);
     }
 
+    pub fn is_for_good(&self, holder: Holder) -> bool {
+        self.0.get(&holder).is_some_and(|forfeit| forfeit.is_for_good)
+    }
+
     pub fn is_taking_from(&self, holder: Holder) -> bool {
         self.0.get(&holder).is_some_and(|forfeit| forfeit.is_taking)
     }
@@ -60,6 +66,10 @@ impl Table {
         self.forfeits.0.entry(holder).or_default().is_taking = true;
         self.sweep();
         self.work();
+    }
+
+    pub fn give_up_on(&mut self, holder: Holder) {
+        self.forfeits.0.entry(holder).or_default().is_for_good = true;
     }
 
     /// Takes no more for now, and gives all that was taken.

@@ -328,7 +328,10 @@ impl Table {
     }
 
     fn must_decline(&self, request: &Request) -> bool {
-        let is_silent = |holder| self.silent.contains(&holder) || self.forfeits.is_taking_from(holder);
+        let is_silent = |holder| {
+            (self.silent.contains(&holder) || self.forfeits.is_taking_from(holder))
+                && !self.forfeits.is_for_good(holder)
+        };
         request.needs.iter().any(|need| need.is_optional.0)
             && self
                 .blockers(request)
