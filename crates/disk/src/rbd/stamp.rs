@@ -16,8 +16,8 @@ use shoal_format::witness::{advice_for, old_disk};
 
 use super::claim::Verdict;
 use super::image::Image;
-use super::marks;
 use super::record::Record;
+use super::{marks, tail};
 
 /// The disk starts after this, so that by default the count has an object to itself.
 pub const HEADER_BYTES: u64 = 4 << 20;
@@ -46,11 +46,14 @@ fn foreign() -> io::Error {
 }
 
 pub fn read(image: &Image) -> io::Result<Stamp> {
-    let sector = image.read(0, 512)?;
-    let line = String::from_utf8_lossy(&sector);
+    decode(&image.read(0, 512)?).ok_or_else(foreign)
+}
+
+pub fn decode(sector: &[u8]) -> Option<Stamp> {
+    let line = String::from_utf8_lossy(sector);
     let mut words = line.strip_prefix(SIGNATURE).unwrap_or_default().split([' ', '\n']);
     let [count, branch] = [(); 2].map(|()| words.next().and_then(|word| word.parse().ok()).unwrap_or(0));
-    Some(Stamp { count, branch }).filter(|stamp| sector == encode(*stamp)).ok_or_else(foreign)
+    Some(Stamp { count, branch }).filter(|stamp| sector == encode(*stamp))
 }
 
 /// Moves the image to this branch, as it is. Nobody else may be able to write it.
@@ -114,7 +117,9 @@ pub fn verify(record: &Record) -> io::Result<u64> {
 
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {
     verify(record)?;
-    raise_and_note(record, image, term)
+    raise_and_note(record, image, term)?;
+    let (count, branch) = (record.furthest.load(SeqCst), record.branch.load(SeqCst));
+    tail::repeat_stamp(image, &encode(Stamp { count, branch }))
 }
 
 pub fn raise_and_note(record: &Record, image: &Image, term: Term) -> io::Result<()> {

@@ -1,12 +1,16 @@
 //! Gives away a copy of an image that was cut short. `rbd cp` and `rbd import` go from start to end. Every call blocks.
 //!
 //! A volume leaves the image's last sector unused. That has the line `shoal-tail OFFSET`, with its own place, and so has the header.
+//!
+//! `rbd snap rollback` goes from start to end too, but over an image that has that line already. So a leader repeats its
+//! `stamp` after the line, once the header has it. An end that is further on than its header is from another moment.
 
 use std::io;
 
 use shoal_format::limits::SECTOR;
 
 use super::image::Image;
+use super::{marks, stamp};
 
 const OFFSET: u64 = 8192;
 const SIGNATURE: &str = "shoal-tail ";
@@ -31,10 +35,36 @@ pub fn write(image: &Image, size: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// False for an image that an earlier release labelled, until it gets a tail.
-pub fn is_missing(image: &Image) -> io::Result<bool> {
+/// Where the header says that the tail is, and its line. An image that an earlier release labelled has none at first.
+fn announced(image: &Image) -> io::Result<Option<(u64, Vec<u8>)>> {
     let head = image.read(OFFSET, 512)?;
     let line = String::from_utf8_lossy(&head);
-    let tail = line.lines().next().and_then(|line| line.strip_prefix(SIGNATURE)?.parse::<u64>().ok());
-    tail.map_or(Ok(false), |tail| Ok(tail >= image.size || image.read(tail, 512)? != head))
+    let tail = line.lines().next().and_then(|line| line.strip_prefix(SIGNATURE)?.parse().ok());
+    Ok(tail.map(|tail| (tail, head)))
+}
+
+pub fn is_missing(image: &Image) -> io::Result<bool> {
+    announced(image)?
+        .map_or(Ok(false), |(tail, head)| Ok(tail >= image.size || image.read(tail, 512)? != head))
+}
+
+fn stamp_offset(image: &Image) -> io::Result<Option<u64>> {
+    Ok(announced(image)?
+        .map(|(tail, _)| tail)
+        .filter(|tail| tail.saturating_add(SECTOR) <= image.size)
+        .map(|tail| tail + 512))
+}
+
+/// For a stamp that the header has had.
+pub fn repeat_stamp(image: &Image, stamp: &[u8; 512]) -> io::Result<()> {
+    let Some(offset) = stamp_offset(image)? else { return Ok(()) };
+    let old = image.read(offset, 512)?.try_into().expect("it is that long");
+    image.replace(offset, &old, stamp).map(drop)
+}
+
+pub fn is_ahead_of_header(image: &Image) -> io::Result<bool> {
+    let Some(offset) = stamp_offset(image)? else { return Ok(false) };
+    // In this order, since a leader may be raising both.
+    let Some(seen) = stamp::decode(&image.read(offset, 512)?) else { return Ok(false) };
+    Ok(!marks::read(image)?.has_reached(stamp::read(image)?, seen))
 }
