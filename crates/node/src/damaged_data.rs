@@ -33,19 +33,28 @@ pub struct DamagedData {
 
 struct Report {
     sector: FileSector,
-    is_logged: bool,
+    must_log: bool,
     /// To the present leader.
     is_sent: bool,
 }
 
 impl DamagedData {
     pub fn note(&self, sector: FileSector) {
+        self.add(sector, true);
+    }
+
+    /// For a read that may have met a sector which is yet to be written, or has been freed. Only the leader can tell, and logs it.
+    pub fn suspect(&self, sector: FileSector) {
+        self.add(sector, false);
+    }
+
+    fn add(&self, sector: FileSector, must_log: bool) {
         let mut reports = self.reports.lock();
         reports.retain(|report| report.sector.ino != sector.ino);
         if reports.len() == MOST_FILES {
             reports.pop_front();
         }
-        reports.push_back(Report { sector, is_logged: false, is_sent: false });
+        reports.push_back(Report { sector, must_log, is_sent: false });
         self.noted.raise();
     }
 }
@@ -58,12 +67,12 @@ pub async fn report(core: &Core) -> Infallible {
         let mut reports = reports.lock();
         let report = reports.iter_mut().find(|report| !report.is_sent)?;
         report.is_sent = true;
-        Some((report.sector, std::mem::replace(&mut report.is_logged, true)))
+        Some((report.sector, std::mem::take(&mut report.must_log)))
     };
     loop {
-        let (sector, is_logged) = noted.until(take_next).await;
+        let (sector, must_log) = noted.until(take_next).await;
         let _ = core.call(Call::DamagedData(sector)).await;
-        if !is_logged {
+        if must_log {
             let path =
                 core.env.timeout(core.settings.lease, path_of(core, sector.ino)).await.unwrap_or_default();
             let (inode, offset, block) = (sector.ino.0, sector.number * SECTOR, sector.ptr);

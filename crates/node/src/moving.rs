@@ -121,7 +121,7 @@ async fn read_sound(core: &Core, sectors: Vec<FileSector>) -> Vec<(FileSector, B
     }
     let singly = join_all(Vec::from_iter(ptrs.chunks(1).map(|one| core.volume.read_sectors(one)))).await;
     let sound = |(sector, read): (FileSector, shoal_disk::Result<Vec<Bytes>>)| {
-        Some((sector, read.inspect_err(|_| core.damaged_data.note(sector)).ok()?.pop()?))
+        Some((sector, read.inspect_err(|_| core.damaged_data.suspect(sector)).ok()?.pop()?))
     };
     sectors.into_iter().zip(singly).filter_map(sound).collect()
 }
