@@ -10,7 +10,4 @@
 
 **Test.** `backup-disowns-what-it-cant-compare`.
 
-## F521, which is open
-
-An independent attempt to break that fix found the same mistake on the destination's side: the survey notes a directory that it can't list as a stranger's. 0.2.0 doesn't. No fix has been tried.
-It also read two holes in [F520](F520-more-holes-in-keeping-lost-files.md)'s fixes. A run that is killed while it removes what was set aside hasn't prolonged its interval. And a mount of 0.2.0 can't say whether a snapshot is its copy's own.
+The same mistake on the destination's side was [F521](F521-backup-disowned-a-directory-it-could-not-list.md).

@@ -7,7 +7,5 @@
 | F309 | Under servers of 0.2.0, a paused node with 2,000 dirty pages still loses its mount |
 | Mappings | Reads into mappings beside remapping stalled for one or two leases, with no fault |
 | Disks | A false `data_damaged` was logged once during `remove-disk` |
-| Ceph, *read* | An interrupted `rbd snap rollback` may pass `claim restore` |
-| Backup, *read* | A `cp -a` back that is cut short may replace the kept copy. Long tags on ext4 count as a lack of room, which drops versions that were set aside |
 | Mounts | A user's remount dropped the group and the ACL of its mount point |
 | Gateways | SMB gave one `ENOENT` for an existing file as its gateway died. An NFS client waited 94 s for a contended lock |

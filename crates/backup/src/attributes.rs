@@ -21,6 +21,8 @@ const IMMUTABLE: &[u8] = b"trusted.shoal.immutable";
 /// The destination has its own. XFS shows each ACL a second time, in its own form.
 const UNCOPIED_XATTRS: [&[u8]; 4] =
     [marker::XATTR.as_bytes(), b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
+/// For the longest attribute, and what a file system sets aside while it stores one.
+const AMPLE_BYTES: u64 = 1 << 20;
 
 type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -122,6 +124,12 @@ impl Entry {
         Ok(names.try_for_each(|name| rustix::fs::removexattr(self.path(), name))?)
     }
 
+    /// Whether its file system has space for any attribute.
+    fn has_room_left(&self) -> bool {
+        rustix::fs::statvfs(self.path())
+            .is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= AMPLE_BYTES)
+    }
+
     /// To all but root.
     pub fn close(&self) -> io::Result<()> {
         if self.status.is_symlink() {
@@ -148,8 +156,10 @@ impl Entry {
         let mut outcome = Ok(());
         for (name, value) in &wanted {
             let set = rustix::fs::setxattr(path, &name[..], value, XattrFlags::empty()).map_err(|errno| {
+                // That is also how ext4 says that one file's attributes are too long, which no removal mends.
+                let is_too_long = errno == Errno::NOSPC && self.has_room_left();
                 io::Error::new(
-                    errno.kind(),
+                    if is_too_long { Errno::TOOBIG } else { errno }.kind(),
                     format!("its attribute {} can't be set: {errno}", name.escape_ascii()),
                 )
             });

@@ -331,14 +331,23 @@ impl<'a> Copier<'a> {
             return Ok(true);
         }
         let files = [File::open(original.path())?, File::open(copy.path())?];
-        let has_data_of = |one: &File, other: &File| {
-            self.each_piece(one, copy.status.size(), |offset, piece| {
-                let mut same = vec![0; piece.len()];
-                other.read_exact_at(&mut same, offset).map(|()| same == piece)
-            })
-        };
+        let is_in = |part, whole| self.is_data_in(part, copy.status.size(), whole);
         let has_holes = rustix::fs::seek(&files[0], SeekFrom::Hole(0)) != Ok(copy.status.size());
-        Ok(has_data_of(&files[0], &files[1])? && (!has_holes || has_data_of(&files[1], &files[0])?))
+        Ok(is_in(&files[0], &files[1])? && (!has_holes || is_in(&files[1], &files[0])?))
+    }
+
+    /// Whether one regular file has all the data of another, at the same offsets. The other's holes don't count.
+    pub fn has_data_of(&self, whole: &Entry, part: &Entry) -> io::Result<bool> {
+        let size = part.status.size();
+        Ok(size <= whole.status.size()
+            && self.is_data_in(&File::open(part.path())?, size, &File::open(whole.path())?)?)
+    }
+
+    fn is_data_in(&self, part: &File, size: u64, whole: &File) -> io::Result<bool> {
+        self.each_piece(part, size, |offset, piece| {
+            let mut same = vec![0; piece.len()];
+            whole.read_exact_at(&mut same, offset).map(|()| same == piece)
+        })
     }
 
     /// Shows `visit` all but the holes, for as long as it says true, and gives what it said last.

@@ -23,11 +23,13 @@ pub enum Reason {
     Foreign,
     /// The volume may have lost it after this time, by no user's wish. It is kept.
     Lost(Time),
+    /// The look for others' changes has failed there, ever since this time. It is left alone until one succeeds.
+    Unread(Time),
 }
 
 impl Reason {
     pub fn keeps(&self) -> bool {
-        matches!(self, Self::Foreign | Self::Lost(_))
+        matches!(self, Self::Foreign | Self::Lost(_) | Self::Unread(_))
     }
 
     pub fn error(self) -> io::Error {
@@ -41,6 +43,7 @@ impl Reason {
                 "it is kept, since damage, a repair or a restore may have taken it from the volume; \
                  copy it back, or let --repair remove it"
             }
+            Self::Unread(_) => "it couldn't be read in the destination, so it is left as it is until it can",
         };
         io::Error::new(ErrorKind::AlreadyExists, why)
     }
@@ -51,6 +54,8 @@ pub struct Exceptions {
     pub paths: BTreeMap<Vec<u8>, Reason>,
     /// Directories that lack only their own attributes.
     pub directories: BTreeSet<Vec<u8>>,
+    /// When runs began and ended, for as long as any path is [`Reason::Unread`]. The marker has no room for so many.
+    pub attempts: BTreeSet<(Time, Time)>,
 }
 
 impl Exceptions {
@@ -68,6 +73,30 @@ impl Exceptions {
         self.paths.range(start.clone()..).take_while(move |(path, _)| path.starts_with(&start))
     }
 
+    pub fn unread(&self) -> impl Iterator<Item = (&Vec<u8>, &Reason)> {
+        self.paths.iter().filter(|(_, reason)| matches!(reason, Reason::Unread(_)))
+    }
+
+    /// If `path` is [`Reason::Unread`].
+    pub fn unread_since(&self, path: &[u8]) -> Option<Time> {
+        if let Some(Reason::Unread(since)) = self.covering(path) { Some(since) } else { None }
+    }
+
+    /// Adds what a look through the destination has `found`. What it has read at last is compared in full.
+    pub fn add_survey(&mut self, found: Self, attempts: impl Iterator<Item = (Time, Time)>) {
+        for (path, reason) in &mut self.paths {
+            if matches!(reason, Reason::Unread(_)) && !found.covering(path).is_some_and(|it| it.keeps()) {
+                *reason = Reason::Unfinished;
+            }
+        }
+        self.paths.extend(found.paths);
+        self.directories.extend(found.directories);
+        self.attempts.extend(attempts);
+        if self.unread().next().is_none() {
+            self.attempts.clear();
+        }
+    }
+
     /// The paths that are beneath no other.
     pub fn topmost(&self) -> Vec<Vec<u8>> {
         let is_topmost = |path: &&Vec<u8>| *path == b"." || self.covering(split(path).0).is_none();
@@ -77,6 +106,9 @@ impl Exceptions {
     /// Keeps whatever the volume no longer has as it was at `time`.
     pub fn suspect_losses(&mut self, time: Time) {
         self.paths.retain(|_, reason| *reason != Reason::Unfinished);
+        for reason in self.paths.values_mut().filter(|reason| matches!(reason, Reason::Unread(_))) {
+            *reason = Reason::Lost(time);
+        }
         self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
     }
 

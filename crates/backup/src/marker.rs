@@ -24,6 +24,8 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// An attribute has little room.
 const MAX_ATTEMPTS: usize = 16;
 const COMPACT_ATTEMPTS: usize = 4;
+/// The end of an attempt that has yet to say when it ended.
+const UNENDED: Time = (i64::MAX, 0);
 /// Begins a value that isn't JSON. Its fields have no names, so a change to them takes another such word.
 const COMPACT: &[u8] = b"v1:";
 
@@ -199,10 +201,18 @@ impl Marker {
         })
     }
 
-    /// All that has changed since the latest attempt ended counts as its work too.
-    pub fn prolong_attempt(&mut self, copy: &Tree) -> io::Result<()> {
+    /// Saves itself. What `work` then changes counts as the latest attempt's, even if we are killed meanwhile.
+    pub fn prolonging_attempt(
+        &mut self,
+        copy: &Tree,
+        work: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.unverified.insert(0, (self.synced[0].1, UNENDED));
+        self.save(copy)?;
+        work()?;
         let now = self.next_tick(copy)?;
         copy.sync()?;
+        self.unverified.remove(0);
         self.synced[0].1 = now;
         self.save(copy).map(drop)
     }
@@ -213,6 +223,8 @@ impl Marker {
             let (began, now) = (run.began.unwrap_or(self.verified), self.next_tick(copy)?);
             self.unverified.retain(|(from, _)| *from < began);
             self.unverified.insert(0, (began, now));
+        } else if self.unverified.first().is_some_and(|(_, ended)| *ended == UNENDED) {
+            self.unverified[0].1 = self.next_tick(copy)?;
         }
         Ok(())
     }
@@ -227,14 +239,12 @@ impl Marker {
 
     /// Whether one more run without a survey would make us forget what an earlier one changed.
     pub fn is_survey_due(&self) -> bool {
-        self.unverified.iter().chain(&self.synced).filter(|(_, ended)| *ended > self.verified).count()
-            >= MAX_ATTEMPTS
+        self.attempts().filter(|(_, ended)| *ended > self.verified).count() >= MAX_ATTEMPTS
     }
 
-    /// Whether a change at this time is known to have been the backup's own.
-    pub fn accounts_for(&self, time: Time) -> bool {
-        time < self.verified
-            || self.synced.iter().chain(&self.unverified).any(|(from, to)| (*from..*to).contains(&time))
+    /// When each since `verified` began and ended. What changed meanwhile counts as the backup's own work.
+    pub fn attempts(&self) -> impl Iterator<Item = (Time, Time)> {
+        self.synced.iter().chain(&self.unverified).copied()
     }
 
     /// For a file that the run's snapshot lacks. If it was made after the run began, no backup made it.

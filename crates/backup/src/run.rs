@@ -46,8 +46,9 @@ impl Backup<'_> {
         }
 
         let began = self.marker.next_tick(self.copy)?;
-        let is_surveyed = !quick || !can_go_on || is_first || self.marker.is_survey_due();
         let mut exceptions = if repair { Exceptions::default() } else { self.exceptions()? };
+        let is_due = self.marker.is_survey_due() || exceptions.unread().next().is_some();
+        let is_surveyed = !quick || !can_go_on || is_first || is_due;
         let had_kept = exceptions.paths.values().any(Reason::keeps);
         if is_surveyed && !repair {
             exceptions = self.survey(exceptions, can_go_on)?;
@@ -107,9 +108,8 @@ impl Backup<'_> {
             snapshot.map_or_else(|| Tree::open(&self.copy.top()?.path()), |name| self.source.tree(name))?;
         let copier = Copier::new(self, original, known)?;
         copier.survey(snapshot.is_some())?;
-        let (mut all, found) = (copier.known, copier.found.into_inner());
-        all.paths.extend(found.paths);
-        all.directories.extend(found.directories);
+        let mut all = copier.known;
+        all.add_survey(copier.found.into_inner(), self.marker.attempts());
         Ok(all)
     }
 
@@ -172,15 +172,21 @@ impl Backup<'_> {
         if is_surveyed || changes.is_none() {
             marker.verified = marker.next_tick(copy)?;
         }
-        marker.exceptions = copier.found.into_inner().save(staging)?;
+        marker.exceptions =
+            Exceptions { attempts: before.attempts, ..copier.found.into_inner() }.save(staging)?;
         (marker.equals, marker.history, marker.may_remove) = (Some(run.snapshot), run.history, false);
         marker.run = None;
         marker.top_mtime = copier.original.top()?.mtime();
-        marker.save(copy)?;
-        let has_set_aside = staging.tidy(marker.exceptions.as_deref())?;
-        if marker.exceptions.is_none() && staging.remove_former()? || has_set_aside {
-            // Those may have been further names of files that stay, whose `ctime` has then moved.
-            marker.prolong_attempt(copy)?;
+        let list = marker.exceptions.clone();
+        let clear_up = || {
+            staging.tidy(list.as_deref())?;
+            if list.is_none() { staging.remove_former().map(drop) } else { Ok(()) }
+        };
+        if staging.holds_files()? {
+            // Those may be further names of files that stay, whose `ctime` then moves.
+            marker.prolonging_attempt(copy, clear_up)?;
+        } else {
+            marker.save(copy).and_then(|_| clear_up())?;
         }
         source.delete_snapshots(marker).map(|()| complaints)
     }
@@ -192,9 +198,10 @@ fn pass(copier: &Copier, update: Option<&Update>) -> io::Result<bool> {
         let why = io::Error::other("a backup needs this name for itself; rename the original");
         copier.fail(&copier.staging.path, Reason::Unfinished, why);
     }
+    copier.known.unread().for_each(|(path, reason)| copier.fail(path, *reason, reason.error()));
     update.map(|update| copier.attach(update)).transpose()?;
     let mut roots = if update.is_some() { copier.known.topmost() } else { vec![b".".into()] };
-    roots.retain(|path| *path != copier.staging.path);
+    roots.retain(|path| *path != copier.staging.path && copier.known.unread_since(path).is_none());
     copier.copy_all(roots)?;
     copier.put_linked()?;
     let has_removed =

@@ -112,10 +112,13 @@ impl Source {
 
     /// Whether `earlier` is our identity as release 0.2.0 wrote it, with no word of a copy, after making this snapshot.
     pub fn was_known_as(&self, earlier: &Identity, snapshot: &str) -> io::Result<bool> {
-        Ok(self.identity.copy.is_some()
-            && *earlier == Identity { copy: None, ..self.identity.clone() }
-            && shoal_fuse::status(&self.top.path())?.lineage.0.is_known()
-            && shoal_fuse::is_snapshot_of_copy(&self.top.path(), snapshot)?)
+        if self.identity.copy.is_none() || *earlier != (Identity { copy: None, ..self.identity.clone() }) {
+            Ok(false)
+        } else if shoal_fuse::status(&self.top.path())?.lineage.0.is_known() {
+            shoal_fuse::is_snapshot_of_copy(&self.top.path(), snapshot)
+        } else {
+            shoal_cluster::is_snapshot_of_copy(&self.top.path(), snapshot).map_err(io::Error::other)
+        }
     }
 
     pub fn create_snapshot(&self, marker: &Marker) -> io::Result<String> {

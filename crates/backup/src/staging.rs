@@ -2,6 +2,7 @@
 //!
 //! It holds files on their way, former versions that had to make way, the list of exceptions, and a lock.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -110,13 +111,23 @@ impl<'a> Staging<'a> {
     /// For a volume that may have lost files. Whatever waits here, or was set aside, may be the last copy of some. It goes
     /// to a directory in the top, which is closed since those may have come from closed ones.
     pub fn keep_all(&self) -> io::Result<()> {
-        let (mut names, kept) = (self.copy.at(&self.path)?.names()?, unique(KEPT_IN_TOP).into_bytes());
-        names.retain(|name| ![LOCK, LIST, NEW].iter().any(|own| name.starts_with(own.as_bytes())));
-        for name in names {
+        let kept = unique(KEPT_IN_TOP).into_bytes();
+        for name in self.names_but(&[LOCK, LIST, NEW])? {
             self.copy.place(&kept)?.make_directory()?;
             self.copy.place(&join(&self.path, &name))?.move_to(&self.copy.place(&join(&kept, &name))?)?;
         }
         Ok(())
+    }
+
+    /// Any but the lock and lists.
+    pub fn holds_files(&self) -> io::Result<bool> {
+        Ok(!self.names_but(&[LOCK, LIST])?.is_empty())
+    }
+
+    fn names_but(&self, prefixes: &[&str]) -> io::Result<BTreeSet<Vec<u8>>> {
+        let mut names = self.copy.at(&self.path)?.names()?;
+        names.retain(|name| !prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes())));
+        Ok(names)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -124,9 +135,7 @@ impl<'a> Staging<'a> {
     }
 
     /// Between runs. It leaves only the lock, the present `list`, and what was set aside or found no place.
-    /// True if it has moved any file.
-    pub fn tidy(&self, list: Option<&str>) -> io::Result<bool> {
-        let mut has_moved = false;
+    pub fn tidy(&self, list: Option<&str>) -> io::Result<()> {
         for name in self.copy.at(&self.path)?.names()? {
             let (place, begins) =
                 (self.copy.place(&join(&self.path, &name))?, |it: &str| name.starts_with(it.as_bytes()));
@@ -135,16 +144,13 @@ impl<'a> Staging<'a> {
             }
             if begins(NEW) || begins(LIST) {
                 place.remove()?;
-                continue;
-            }
-            has_moved = true;
-            if begins(KEPT) {
+            } else if begins(KEPT) {
                 place.move_to(&self.copy.place(unique(KEPT_IN_TOP).as_bytes())?)?;
             } else {
                 self.set_aside(&place)?;
             }
         }
-        Ok(has_moved)
+        Ok(())
     }
 
     pub fn remove(self) -> io::Result<()> {

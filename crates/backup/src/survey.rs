@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::copy::Copier;
 use crate::exceptions::Reason;
-use crate::tree::{Entry, join, walk};
+use crate::tree::{Entry, Time, join, walk};
 
 impl Copier<'_> {
     /// Notes each difference. Without `has_snapshot` there is nothing to compare with, and only times can tell.
@@ -14,7 +14,7 @@ impl Copier<'_> {
         let look = |path: Vec<u8>, copy: io::Result<Entry>, is_in_changed_directory: bool| {
             self.count_name()?;
             let Ok(copy) = copy else {
-                self.note(&path, Reason::Foreign);
+                self.note_unread(&path);
                 return Ok(None);
             };
             let can_compare =
@@ -35,7 +35,7 @@ impl Copier<'_> {
         walk(Vec::from_iter(look(b".".into(), self.copy.top(), true)?), |(path, is_suspect)| {
             let Ok((names, dir)) = self.copy.at(path).and_then(|dir| Ok((self.names_in(path, &dir)?, dir)))
             else {
-                self.note(path, Reason::Foreign);
+                self.note_unread(path);
                 return Ok(Vec::new());
             };
             names.par_iter().map(|name| look(join(path, name), dir.child(name), *is_suspect)).collect()
@@ -60,8 +60,23 @@ impl Copier<'_> {
     }
 
     fn judge_by_time(&self, path: &[u8], copy: &Entry) {
-        if !copy.status.is_dir() && !copy.is_closed() && !self.marker.accounts_for(copy.ctime()) {
+        let mut attempts = self.marker.attempts().chain(self.known.attempts.iter().copied());
+        let is_own = copy.ctime() < self.verified(path)
+            || attempts.any(|(from, to)| (from..to).contains(&copy.ctime()));
+        if !copy.status.is_dir() && !copy.is_closed() && !is_own {
             self.note(path, Reason::Foreign);
+        }
+    }
+
+    /// Whatever last changed at `path` before this is as a run has left it.
+    fn verified(&self, path: &[u8]) -> Time {
+        self.known.unread_since(path).unwrap_or(self.marker.verified)
+    }
+
+    /// It may be ours or a stranger's. What is kept for another reason stays so.
+    fn note_unread(&self, path: &[u8]) {
+        if !matches!(self.known.covering(path), Some(Reason::Foreign | Reason::Lost(_))) {
+            self.note(path, Reason::Unread(self.verified(path)));
         }
     }
 

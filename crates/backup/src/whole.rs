@@ -36,6 +36,9 @@ impl Copier<'_> {
         let copy = |name: &Vec<u8>| {
             let path = join(path, name);
             let is_dir = self.attempt(&path, || {
+                if self.known.unread_since(&path).is_some() {
+                    return Ok(false);
+                }
                 let copy = present.contains(name).then(|| copy.child(name)).transpose()?;
                 self.copy_one(&path, &dir.child(name)?, copy)
             })?;
@@ -69,6 +72,7 @@ impl Copier<'_> {
 
     /// For a copy that has been kept. A lost file is back once its original has the same contents and tags, or has been
     /// written since the copy was made. A later date alone proves nothing, since `mv` and `rsync` bring in earlier ones.
+    /// Nor does writing a part of the copy, which is all that a `cp` back leaves if it is cut short.
     fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
         let Reason::Lost(last_run) = reason else { return self.is_equal(copy, original) };
         let made = copy.birth().map_or(last_run, |birth| birth.min(last_run));
@@ -78,6 +82,10 @@ impl Copier<'_> {
         let is_written_since = copy.status.file_type() == original.status.file_type()
             && original.mtime() > copy.mtime()
             && (made..=original.ctime()).contains(&original.mtime());
+        if is_written_since && copy.status.is_file() && self.has_data_of(copy, original)? {
+            let is_whole = copy.status.len() == original.status.len() && self.has_data_of(original, copy)?;
+            return Ok(is_whole && original.has_all_tags_of(copy)?);
+        }
         Ok(is_written_since || original.has_all_tags_of(copy)? && self.has_contents_of(copy, original)?)
     }
 

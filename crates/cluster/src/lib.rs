@@ -61,7 +61,7 @@ pub use manifest::{FILE as MANIFEST, Role, Watch};
 use manifest::{Manifest, Name};
 pub use memory::data_cache_bytes;
 pub use mounts::{ensure_fuse, is_mounted};
-pub use online_check::{check_mount, check_node, config_of, copy_of};
+pub use online_check::{check_mount, check_node, config_of, copy_of, is_snapshot_of_copy};
 pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
 pub use trust::own_file;

@@ -45,6 +45,18 @@ pub fn copy_of(mount: &Path) -> Result<Option<u64>> {
     Ok(block_on(Labelled::first(&devices))?.disk.copy().map(|copy| copy.id))
 }
 
+/// See [`Node::snapshot_of_copy`]. For a mount of release 0.2.0, which can't tell, so a node of our own is asked.
+pub fn is_snapshot_of_copy(mount: &Path, name: &str) -> Result<bool> {
+    let config = config_of(mount)?;
+    let (env, devices) = config.connect(Threads::NODE)?;
+    block_on(async {
+        let node = config.join(&env, &devices, "backup").await?;
+        let found = node.snapshot_of_copy(name).await;
+        node.leave().await?;
+        Ok(found?.is_some())
+    })
+}
+
 /// For a mount of release 0.2.0, which doesn't say what file describes its bucket.
 fn usual_s3(config: &Config) -> Option<PathBuf> {
     let beside = config.keys.as_deref().into_iter().chain([Path::new(crate::DEFAULT_CONFIG)]);
