@@ -38,6 +38,7 @@ pub struct Copier<'a> {
     /// As it was before this attempt.
     pub marker: Marker,
     progress: &'a Progress,
+    /// Most FUSE daemons never hear of [`Tree::sync`].
     syncs_each_file: bool,
     /// The exceptions as this attempt began, and those that it has found.
     pub known: Exceptions,
@@ -64,7 +65,7 @@ pub fn at(path: &[u8]) -> impl Fn(io::Error) -> io::Error {
 impl<'a> Copier<'a> {
     pub fn new(backup: &Backup<'a>, original: Tree, known: Exceptions) -> io::Result<Self> {
         let Backup { copy, staging, progress, .. } = *backup;
-        let (marker, syncs_each_file) = (backup.marker.clone(), copy.ignores_sync()?);
+        let (marker, syncs_each_file) = (backup.marker.clone(), copy.is_fuse()?);
         let (found, complaints, linked, surplus, unfinished_directories) = Default::default();
         Ok(Self {
             original,

@@ -25,11 +25,14 @@ pub enum Reason {
     Lost(Time),
     /// The look for others' changes has failed there, ever since this time. It is left alone until one succeeds.
     Unread(Time),
+    /// Something else has changed this directory after this time, and may have moved it here. No snapshot can tell,
+    /// so its files are kept as lost ones are.
+    Doubted(Time),
 }
 
 impl Reason {
     pub fn keeps(&self) -> bool {
-        matches!(self, Self::Foreign | Self::Lost(_) | Self::Unread(_))
+        !matches!(self, Self::Unfinished | Self::Removed)
     }
 
     pub fn error(self) -> io::Error {
@@ -42,6 +45,10 @@ impl Reason {
             Self::Lost(_) => {
                 "it is kept, since damage, a repair or a restore may have taken it from the volume; \
                  copy it back, or let --repair remove it"
+            }
+            Self::Doubted(_) => {
+                "something other than this backup has changed its directory, and may have moved it there; \
+                 remove it, or let --repair do so"
             }
             Self::Unread(_) => "it couldn't be read in the destination, so it is left as it is until it can",
         };

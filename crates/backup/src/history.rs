@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use shoal_format::CommitNo;
-use shoal_format::features::{FLAGS, REPAIR};
+use shoal_format::features::{FLAGS, KERNEL_FILES, REPAIR};
 use shoal_format::status::Status;
 
 use crate::tree::Time;
@@ -22,6 +22,7 @@ pub struct History {
     #[serde(skip)]
     pub has_flags: bool,
     last_commit: CommitNo,
+    /// It changes whenever there may have been one, and is 0 until the first.
     repairs: u64,
     is_damaged: bool,
 }
@@ -30,12 +31,14 @@ impl History {
     pub fn now(status: &Status) -> Self {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let has = |feature: &str| status.features.iter().any(|name| name == feature);
+        // Until `shoal upgrade`, release 0.2.0 may lead between any two leaders, and it counts no repair after the first.
+        let uncounted = if has(REPAIR) && !has(KERNEL_FILES) { status.lineage.0.lead } else { 0 };
         Self {
             time: (time.as_secs() as i64, time.subsec_nanos().into()),
             lead: status.lineage.0.lead,
             has_flags: has(FLAGS),
             last_commit: status.last_commit,
-            repairs: status.lineage.0.repairs + u64::from(has(REPAIR)),
+            repairs: (status.lineage.0.repairs + u64::from(has(REPAIR))).wrapping_add(uncounted),
             is_damaged: status.damage.iter().any(|damage| !damage.is_of_data()),
         }
     }

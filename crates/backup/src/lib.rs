@@ -12,6 +12,7 @@ mod copy;
 mod exceptions;
 mod history;
 mod kept_attributes;
+mod kept_files;
 mod marker;
 mod remove;
 mod run;

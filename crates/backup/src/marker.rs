@@ -71,6 +71,12 @@ pub struct Run {
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Stored {
+    /// Release 0.2.0 would take a run that has detached to have made its deletions. So it is shown no `equals`, and compares everything.
+    Detached {
+        since: String,
+        #[serde(flatten)]
+        marker: Marker,
+    },
     Plain(Marker),
     /// Release 0.2.0 would forget the exceptions, and remove what is kept. It can't read this `id`, and prints it instead.
     WithExceptions {
@@ -88,6 +94,7 @@ impl Marker {
                 Some(codec::decode(&text[COMPACT.len()..], "backup's marker").map_err(io::Error::other)?)
             }
             Ok(text) => match serde_json::from_slice(&text)? {
+                Stored::Detached { since, marker } => Some(Self { equals: Some(since), ..marker }),
                 Stored::Plain(marker) | Stored::WithExceptions { marker, .. } => Some(marker),
             },
             Err(Errno::NODATA) => None,
@@ -138,6 +145,10 @@ impl Marker {
         let (id, marker) = ("only Shoal 0.3.0 or later can finish this backup".into(), self.clone());
         let stored = if self.exceptions.is_some() {
             Stored::WithExceptions { id, marker }
+        } else if let Some(since) = self.equals.clone()
+            && self.run.as_ref().is_some_and(|run| run.has_detached)
+        {
+            Stored::Detached { since, marker: Self { equals: None, may_remove: true, ..marker } }
         } else {
             Stored::Plain(marker)
         };
@@ -227,6 +238,11 @@ impl Marker {
             self.unverified[0].1 = self.next_tick(copy)?;
         }
         Ok(())
+    }
+
+    /// That of the last complete run.
+    pub fn last_time(&self) -> Time {
+        self.history.map_or(self.verified, |history| history.time)
     }
 
     /// Makes way for a new run.

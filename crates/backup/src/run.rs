@@ -7,8 +7,8 @@ use crate::copy::Copier;
 use crate::exceptions::{Exceptions, Reason};
 use crate::marker::{Marker, Run};
 use crate::source::Source;
-use crate::staging::Staging;
-use crate::tree::{Time, Tree};
+use crate::staging::{Staging, is_kept_in_top};
+use crate::tree::Tree;
 use crate::update::Update;
 use crate::{Options, Progress};
 
@@ -66,7 +66,7 @@ impl Backup<'_> {
         // A run that is given up may have moved the files that are kept.
         let has_moved = self.marker.run.as_ref().is_some_and(|run| run.has_detached);
         if may_have_lost || has_moved && had_kept {
-            exceptions.suspect_losses(self.last_time());
+            exceptions.suspect_losses(self.marker.last_time());
         }
         if may_have_lost || !can_go_on {
             self.marker.equals = None;
@@ -81,6 +81,11 @@ impl Backup<'_> {
         self.marker.may_remove = !is_first;
         self.marker.home = self.source.home.clone().or(self.marker.home.take());
         self.staging.tidy(self.marker.exceptions.as_deref())?;
+        if !repair {
+            for path in self.kept_in_top(&snapshot)? {
+                exceptions.paths.entry(path).or_insert(Reason::Lost(self.marker.last_time()));
+            }
+        }
         self.marker.exceptions = exceptions.save(self.staging)?;
         self.marker.save(self.copy)?;
         self.finish(is_surveyed)?.into_result().map(|()| snapshot)
@@ -92,13 +97,19 @@ impl Backup<'_> {
             && matches!(error.kind(), CrossesDevices | InvalidInput | PermissionDenied | ResourceBusy)
     }
 
-    fn exceptions(&self) -> io::Result<Exceptions> {
-        Exceptions::load(self.staging, self.marker.exceptions.as_deref())
+    /// What runs have put there for the operator. Its times are those of their own work, so only its name can tell.
+    fn kept_in_top(&self, snapshot: &str) -> io::Result<Vec<Vec<u8>>> {
+        let mut kept = Vec::new();
+        for name in self.copy.top()?.names()?.into_iter().filter(|name| is_kept_in_top(name)) {
+            if !self.source.tree(snapshot)?.find(&name).is_ok_and(|original| original.is_some()) {
+                kept.push(name);
+            }
+        }
+        Ok(kept)
     }
 
-    /// That of the last complete run.
-    fn last_time(&self) -> Time {
-        self.marker.history.map_or(self.marker.verified, |history| history.time)
+    fn exceptions(&self) -> io::Result<Exceptions> {
+        Exceptions::load(self.staging, self.marker.exceptions.as_deref())
     }
 
     /// Adds what others have changed to the `known` exceptions.
@@ -126,7 +137,7 @@ impl Backup<'_> {
                 // Unless the mount itself has failed, that is damage.
                 self.source.history()?;
                 let mut exceptions = self.exceptions()?;
-                exceptions.suspect_losses(self.last_time());
+                exceptions.suspect_losses(self.marker.last_time());
                 self.marker.exceptions = exceptions.save(self.staging)?;
             }
         }
@@ -166,6 +177,9 @@ impl Backup<'_> {
         let mut complaints = copier.complaints.into_inner();
         for (path, reason) in before.paths.iter().filter(|(_, reason)| **reason == Reason::Removed) {
             complaints.add(path, &reason.error());
+        }
+        if staging.holds_kept()? {
+            complaints.add(".shoal-kept-…".as_bytes(), &Reason::Lost(self.marker.last_time()).error());
         }
         let marker = &mut self.marker;
         marker.has_flags = shows_flags;

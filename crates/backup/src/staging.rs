@@ -36,6 +36,10 @@ pub fn lock(file: File) -> io::Result<File> {
     }
 }
 
+pub fn is_kept_in_top(name: &[u8]) -> bool {
+    name.starts_with(KEPT_IN_TOP.as_bytes())
+}
+
 fn unique(prefix: &str) -> String {
     format!("{prefix}{:016x}", rand::random::<u64>())
 }
@@ -122,6 +126,11 @@ impl<'a> Staging<'a> {
     /// Any but the lock and lists.
     pub fn holds_files(&self) -> io::Result<bool> {
         Ok(!self.names_but(&[LOCK, LIST])?.is_empty())
+    }
+
+    /// Any that [`Staging::tidy`] would move to the top.
+    pub fn holds_kept(&self) -> io::Result<bool> {
+        Ok(self.names_but(&[])?.iter().any(|name| name.starts_with(KEPT.as_bytes())))
     }
 
     fn names_but(&self, prefixes: &[&str]) -> io::Result<BTreeSet<Vec<u8>>> {

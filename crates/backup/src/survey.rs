@@ -11,6 +11,8 @@ use crate::tree::{Entry, Time, join, walk};
 impl Copier<'_> {
     /// Notes each difference. Without `has_snapshot` there is nothing to compare with, and only times can tell.
     pub fn survey(&self, has_snapshot: bool) -> io::Result<()> {
+        // On a Shoal volume each node stamps by its own clock, and a local one may have been set back.
+        let distrusts_times = self.copy.is_fuse()? || self.copy.top()?.ctime() < self.marker.verified;
         let look = |path: Vec<u8>, copy: io::Result<Entry>, is_in_changed_directory: bool| {
             self.count_name()?;
             let Ok(copy) = copy else {
@@ -19,8 +21,8 @@ impl Copier<'_> {
             };
             let can_compare =
                 has_snapshot && self.known.covering(&path).is_none() && !self.is_excepted(&path);
-            let is_suspect =
-                can_compare.then(|| self.compare_if_suspect(&path, &copy, is_in_changed_directory));
+            let is_suspect = can_compare
+                .then(|| self.compare_if_suspect(&path, &copy, is_in_changed_directory, distrusts_times));
             if let Some(Err(_)) = is_suspect {
                 // The original may be what failed. The run compares it with the new snapshot.
                 self.note(&path, Reason::Unfinished);
@@ -29,8 +31,8 @@ impl Copier<'_> {
                 self.judge_by_time(&path, &copy);
                 false
             });
-            let is_kept = self.found.lock().covering(&path).is_some_and(|reason| reason.keeps());
-            Ok((copy.status.is_dir() && !is_kept).then_some((path, is_suspect)))
+            let is_foreign = self.found.lock().covering(&path) == Some(Reason::Foreign);
+            Ok((copy.status.is_dir() && !is_foreign).then_some((path, is_suspect)))
         };
         walk(Vec::from_iter(look(b".".into(), self.copy.top(), true)?), |(path, is_suspect)| {
             let Ok((names, dir)) = self.copy.at(path).and_then(|dir| Ok((self.names_in(path, &dir)?, dir)))
@@ -48,11 +50,17 @@ impl Copier<'_> {
         path: &[u8],
         copy: &Entry,
         is_in_changed_directory: bool,
+        distrusts_times: bool,
     ) -> io::Result<bool> {
         // A directory's rename leaves the times of all that is in it.
+        let differs = || match self.original.find(path)? {
+            Some(original) if original.outline() == copy.outline() => {
+                Ok::<_, io::Error>(distrusts_times && copy.lacked_attribute(&original)?.is_some())
+            }
+            _ => Ok(true),
+        };
         let is_suspect = copy.ctime() >= self.marker.verified
-            || is_in_changed_directory
-                && self.original.find(path)?.is_none_or(|original| original.outline() != copy.outline());
+            || (is_in_changed_directory || distrusts_times) && differs()?;
         if is_suspect {
             self.compare(path, copy)?;
         }
@@ -61,11 +69,22 @@ impl Copier<'_> {
 
     fn judge_by_time(&self, path: &[u8], copy: &Entry) {
         let mut attempts = self.marker.attempts().chain(self.known.attempts.iter().copied());
-        let is_own = copy.ctime() < self.verified(path)
-            || attempts.any(|(from, to)| (from..to).contains(&copy.ctime()));
-        if !copy.status.is_dir() && !copy.is_closed() && !is_own {
-            self.note(path, Reason::Foreign);
+        if copy.ctime() < self.verified(path) || attempts.any(|(from, to)| (from..to).contains(&copy.ctime()))
+        {
+            return;
         }
+        if !copy.status.is_dir() && !copy.is_closed() {
+            self.note(path, Reason::Foreign);
+        } else if copy.status.is_dir() && path != b"." && !self.is_kept_for_good(path) {
+            // A rename leaves the times of all that is in it.
+            self.note(path, Reason::Doubted(self.marker.last_time()));
+        }
+    }
+
+    /// Whether no later look can make it the backup's own again.
+    fn is_kept_for_good(&self, path: &[u8]) -> bool {
+        let reasons = [self.known.covering(path), self.found.lock().covering(path)];
+        reasons.iter().flatten().any(|reason| reason.keeps() && !matches!(reason, Reason::Unread(_)))
     }
 
     /// Whatever last changed at `path` before this is as a run has left it.
@@ -75,7 +94,7 @@ impl Copier<'_> {
 
     /// It may be ours or a stranger's. What is kept for another reason stays so.
     fn note_unread(&self, path: &[u8]) {
-        if !matches!(self.known.covering(path), Some(Reason::Foreign | Reason::Lost(_))) {
+        if !self.is_kept_for_good(path) {
             self.note(path, Reason::Unread(self.verified(path)));
         }
     }

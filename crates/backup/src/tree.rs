@@ -134,8 +134,7 @@ impl Tree {
         Ok(rustix::fs::syncfs(&self.0)?)
     }
 
-    /// Most FUSE daemons never hear of [`Tree::sync`], and must be asked to save each file.
-    pub fn ignores_sync(&self) -> io::Result<bool> {
+    pub fn is_fuse(&self) -> io::Result<bool> {
         Ok(rustix::fs::fstatfs(&self.0)?.f_type == FUSE_SUPER_MAGIC)
     }
 

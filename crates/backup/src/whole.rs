@@ -70,25 +70,6 @@ impl Copier<'_> {
         })
     }
 
-    /// For a copy that has been kept. A lost file is back once its original has the same contents and tags, or has been
-    /// written since the copy was made. A later date alone proves nothing, since `mv` and `rsync` bring in earlier ones.
-    /// Nor does writing a part of the copy, which is all that a `cp` back leaves if it is cut short.
-    fn is_superseded(&self, reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        let Reason::Lost(last_run) = reason else { return self.is_equal(copy, original) };
-        let made = copy.birth().map_or(last_run, |birth| birth.min(last_run));
-        if original.ctime() < made {
-            return self.is_equal(copy, original);
-        }
-        let is_written_since = copy.status.file_type() == original.status.file_type()
-            && original.mtime() > copy.mtime()
-            && (made..=original.ctime()).contains(&original.mtime());
-        if is_written_since && copy.status.is_file() && self.has_data_of(copy, original)? {
-            let is_whole = copy.status.len() == original.status.len() && self.has_data_of(original, copy)?;
-            return Ok(is_whole && original.has_all_tags_of(copy)?);
-        }
-        Ok(is_written_since || original.has_all_tags_of(copy)? && self.has_contents_of(copy, original)?)
-    }
-
     /// True for a directory that is to be filled.
     fn copy_one(&self, path: &[u8], original: &Entry, copy: Option<Entry>) -> io::Result<bool> {
         if let Some(dir) = copy.as_ref().filter(|copy| copy.status.is_dir() && original.status.is_dir()) {
@@ -96,7 +77,7 @@ impl Copier<'_> {
         } else if let Some(copy) = copy {
             let beneath = self.known.beneath(path).map(|(_, reason)| *reason);
             if let Some(reason) = self.known.covering(path).into_iter().chain(beneath).find(Reason::keeps)
-                && !self.is_superseded(reason, &copy, original)?
+                && !self.release(path, reason, &copy, original)?
             {
                 self.fail(path, reason, reason.error());
                 return Ok(false);
