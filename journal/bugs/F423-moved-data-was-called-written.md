@@ -11,3 +11,5 @@
 **Tests.** `changes-calls-moved-data-written` and `changes-misses-a-write-before-a-release`.
 
 **Cost.** Ten bytes in each released file's inode. 0.2.0 keeps them as they are.
+
+**What is left** (`changes-calls-the-last-releases-move-a-write`). What 0.2.0 released has no digest, and the volume holds nothing else that follows from its contents. A partly staged file has one only of the whole, which says nothing of the part that is back, and that part may have been written. So in both cases an unwritten file and one whose `mtime` was set back look the same without the bucket. The answer stays on the side that loses nothing.

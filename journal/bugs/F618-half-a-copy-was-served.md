@@ -17,3 +17,5 @@
 **Test.** The trials `half-copied-device-of-the-last-release` and `ceph-half-a-copy-of-the-last-releases-image`, and `a_full_block_device_keeps_its_last_sector_when_it_gets_a_tail`.
 
 **Still open:** a copy from before that command (`ceph-half-a-copy-from-before-the-upgrade`). Zeros at its end may be free space or a file's data, so only reading every block against its checksum would tell, and that would also refuse any volume with one bad sector.
+
+We weighed that reading again as a default, since a cost in speed would be acceptable. It would have to come in `shoal claim latest`, while the volume is down, and would take hours on a large one. Worse, it can't tell half a copy from a whole one with old damage, so a sound move could be refused with no way on. Comparing the copy's end with the original's would be cheap, but works only while both are images of one Ceph cluster. Neither was built.

@@ -17,3 +17,5 @@
 **A fix needs no new format.** Each leader would draw a generation for the numbers that it gives out, and journal it before its first grant, under a new feature. Nodes would get the table as they connect, and share it in memory with their wardens, which open files by handle. A snapshot's files would go by the time at which it was made. [A patch](../patches/F907.patch) has that. It compiles, but has never been run, so it isn't in this release.
 
 **A hole in the fix.** A review found that the warden which a sentinel starts wasn't told the generation. After a claim it took every file for deleted, and so didn't wait for unseen setters. It is told now (`unseen-setter-and-a-killed-warden-after-a-claim`).
+
+**A fix with no feature** was looked for. Each leader could skip a random stretch of inode numbers, by the record that already grants them. But to make a repeat unlikely the stretch must be far larger than any volume's count, so numbers would pass 2³² at once, and `stat` would give `EOVERFLOW` in 32-bit programs. A stretch that follows the clock fails when that is wrong. Neither was built.

@@ -28,7 +28,7 @@ impl Copier<'_> {
                 self.note(&path, Reason::Unfinished);
             }
             let is_suspect = is_suspect.and_then(Result::ok).unwrap_or_else(|| {
-                self.judge_by_time(&path, &copy);
+                self.judge_by_time(&path, &copy, has_snapshot);
                 false
             });
             let is_foreign = self.found.lock().covering(&path) == Some(Reason::Foreign);
@@ -67,15 +67,21 @@ impl Copier<'_> {
         Ok(is_suspect)
     }
 
-    fn judge_by_time(&self, path: &[u8], copy: &Entry) {
+    fn judge_by_time(&self, path: &[u8], copy: &Entry, has_snapshot: bool) {
         let mut attempts = self.marker.attempts().chain(self.known.attempts.iter().copied());
         if copy.ctime() < self.verified(path) || attempts.any(|(from, to)| (from..to).contains(&copy.ctime()))
         {
             return;
         }
+        let is_expected = || {
+            path == b"."
+                || has_snapshot
+                    && (self.known.paths.contains_key(path)
+                        || matches!(self.original.find(path), Ok(Some(_))))
+        };
         if !copy.status.is_dir() && !copy.is_closed() {
             self.note(path, Reason::Foreign);
-        } else if copy.status.is_dir() && path != b"." && !self.is_kept_for_good(path) {
+        } else if copy.status.is_dir() && !self.is_kept_for_good(path) && !is_expected() {
             // A rename leaves the times of all that is in it.
             self.note(path, Reason::Doubted(self.marker.last_time()));
         }

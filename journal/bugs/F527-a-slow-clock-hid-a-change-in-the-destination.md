@@ -1,0 +1,15 @@
+# F527: a slow clock hid a change in the destination
+
+**Found by** an independent test of backups. 0.2.0 had it.
+
+**How it showed.** The destination was a Shoal volume. A node of it whose date was behind overwrote a copy, and later runs said "equal".
+
+**Cause.** The survey trusted any `ctime` from before the last run. On Shoal each node stamps by its own clock.
+
+**Fix.** On a FUSE destination, and on one whose clock is behind the last run, the survey also compares each file's type, size, `mtime` and attributes with the snapshot's.
+
+**Test.** `backup-onto-shoal-misses-a-slow-clocks-change`.
+
+**Cost.** There a run looks at every original too, unless it has `--quick`.
+
+**Limits.** A write by such a clock still passes if it keeps the size and its `mtime` is set back, or if the backup's snapshot is gone. As with [rot](U7-rotten-backups-and-returning-snapshots.md), only `--repair` would tell.
