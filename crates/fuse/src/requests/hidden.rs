@@ -4,7 +4,7 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use fuser::{
     InitFlags, KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
     ReplyWrite, Request, WriteFlags,
 };
+use shoal_env::{RealHost, Threads};
 use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
@@ -30,6 +31,8 @@ const TWIN_SIZE: u64 = (1 << 63) - (1 << 30);
 pub struct HiddenRequests {
     requests: Requests,
     background: Arc<Background>,
+    /// For the one thread that takes these requests, which inherits no priority.
+    put_first: Once,
 }
 
 fn attr(INodeNo(number): INodeNo) -> FileAttr {
@@ -43,7 +46,8 @@ fn attr(INodeNo(number): INodeNo) -> FileAttr {
 
 impl HiddenRequests {
     pub fn new(visible: &Requests, background: Arc<Background>) -> Self {
-        Self { requests: Requests { is_hidden: true, goes_ahead: true, ..visible.clone() }, background }
+        let requests = Requests { is_hidden: true, goes_ahead: true, ..visible.clone() };
+        Self { requests, background, put_first: Once::new() }
     }
 
     fn lent(&self, INodeNo(twin): INodeNo) -> Result<Arc<Lent>> {
@@ -122,6 +126,8 @@ impl Filesystem for HiddenRequests {
         &self, _: &Request, twin: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        // The warden's sweep waits for write-backs, and its threads would crowd this one out.
+        self.put_first.call_once(|| RealHost::put_first(Threads::NODE.priorities[0]));
         let (lent, len, data) = (self.lent(twin), data.len() as u32, Bytes::copy_from_slice(data));
         let (is_write_back, fs) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), self.requests.mounted.clone());
         let under_way = is_write_back.then(|| self.background.begin());
