@@ -250,7 +250,8 @@ def an_answer_that_is_sent_after_the_lease_gives_no_false_end():
 def stopped_as_it_answers(call, waits_in):
     """`call` must wait for node-0. Its own node stops on the way into its answer, and the call must succeed even so.
 
-    Gives its future, once the warden has answered. Nobody may ask for the node's locks: it would be fenced, and end."""
+    Gives its future, once the warden has answered. Nobody may ask for the node's locks: it would be fenced, and end.
+    It must not be that mount's first change, before which the node answers the requests that set its hook for `umount`."""
     node, caller = pid_of("node-1"), []
     delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {node}"
     with ThreadPoolExecutor(1) as pool:
@@ -289,7 +290,7 @@ def a_link_succeeds_though_its_node_stops_as_it_answers():
         checked(libc.statx(file, b"", AT_EMPTY_PATH | how, 0x7FF, found := ctypes.create_string_buffer(256)))
         return found[4:8], found[16:40], found[64:80], found[96:128]
 
-    write(f"{A}/log", b"first"), os.mkdir(f"{A}/to")
+    os.utime(B), write(f"{A}/log", b"first"), os.mkdir(f"{A}/to")
     file, to = os.open(f"{B}/log", os.O_RDONLY), os.open(f"{B}/to", os.O_RDONLY)
     os.listdir(f"{B}/to"), os.listdir(f"{A}/to")
     with stopped_as_it_answers(link, b"fuse_link"):
@@ -300,7 +301,7 @@ def a_link_succeeds_though_its_node_stops_as_it_answers():
 
 def a_create_succeeds_though_its_node_stops_as_it_answers():
     root, how = os.open(B, os.O_RDONLY), os.O_RDWR | os.O_CREAT | os.O_EXCL
-    os.listdir(B), os.listdir(A)
+    os.utime(B), os.listdir(B), os.listdir(A)
     with stopped_as_it_answers(lambda: os.open("log", how, dir_fd=root), b"fuse_create_open") as opening:
         pass
     file = opening.result()
