@@ -17,6 +17,7 @@ So does one that finds another file under that name ([F141](F141-a-new-directory
 After an exchange, a lookup of either name drops the directory that was there. So the one with mounts in the node's own table is moved first.
 
 **What is left.** An exchange with mounts on both sides, or in another namespace. Only a detour by a false name could move both, and `getcwd` would show that. And a mount in another namespace goes if the cordon doesn't hold.
+Beside a writer in the parent, one exchange in about 700 still loses a mount of the node's own namespace (`mount-vanishes-in-an-exchange-beside-a-writer`, a race). It was one in 14 before [F145](F145-cordons-beside-other-changes.md), and the rest wasn't traced.
 
 **Tests.** `mount-beneath-a-renamed-directory`, `foreign-mount-beneath-a-renamed-directory`, `mount-beneath-exchanged-directories` and `old-name-outlasts-the-new-beside-a-mount`. `mounts-beneath-both-exchanged-directories` is expected to fail.
 

@@ -28,6 +28,8 @@ struct Cordon {
     until: Instant,
     /// It is put up only once those who waited at the last one have passed, or a busy renamer would starve them.
     is_up: bool,
+    /// Its renamer, and each of our tasks that has yet to see the kernel follow.
+    keepers: usize,
 }
 
 impl Cordon {
@@ -53,7 +55,7 @@ impl Cordons {
     pub fn plan(&self, id: u64, parents: Vec<Ino>, now: Instant) {
         let all = &mut self.tables.lock().all;
         all.retain(|_, cordon| now < cordon.until);
-        all.insert(id, Cordon { parents, until: now + LONGEST, is_up: false });
+        all.insert(id, Cordon { parents, until: now + LONGEST, is_up: false, keepers: 1 });
     }
 
     /// Whether some who have waited there are free to pass, and have yet to.
@@ -67,8 +69,21 @@ impl Cordons {
         self.changed.raise();
     }
 
+    /// Gives those round `parent`. Each then takes one more [`Self::end`].
+    pub fn keep(&self, parent: Ino, now: Instant) -> Vec<u64> {
+        let all = &mut self.tables.lock().all;
+        let standing = all.iter_mut().filter(|(_, cordon)| cordon.is_round(parent, now));
+        Vec::from_iter(standing.map(|(id, cordon)| {
+            cordon.keepers += 1;
+            *id
+        }))
+    }
+
     pub fn end(&self, id: u64) {
-        self.tables.lock().all.remove(&id);
+        self.tables.lock().all.retain(|other, cordon| {
+            cordon.keepers -= usize::from(*other == id);
+            cordon.keepers > 0
+        });
         self.changed.raise();
     }
 

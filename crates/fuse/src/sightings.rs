@@ -55,6 +55,8 @@ pub struct Sightings(Mutex<Tables>);
 #[derive(Default)]
 struct Tables {
     threads: HashMap<(u32, u32), Thread, FixedState>,
+    /// How many times a thread has been let into a directory.
+    passes: u64,
     left_by_sweep: usize,
 }
 
@@ -74,7 +76,7 @@ struct Thread {
     /// The directories for which it has been given stand-ins.
     hidden: Vec<Ino>,
     /// It has been told this directory's permissions, and has looked nothing up since (`gates`).
-    passing: Option<Ino>,
+    passing: Option<(Ino, u64)>,
     /// Since it last changed a name, it has found a symbolic link, which may lead to a `..`.
     has_found_link: bool,
     last: Instant,
@@ -131,16 +133,22 @@ impl Sightings {
     }
 
     pub fn note_passing(&self, asker: Asker, dir: Ino) {
-        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.passing = Some(dir));
+        let tables = &mut *self.0.lock();
+        tables.passes += 1;
+        tables.threads.entry(key(asker)).and_modify(|thread| thread.passing = Some((dir, tables.passes)));
     }
 
-    /// The threads that may be about to look a name up in `dir`. Each is given once.
-    pub fn take_passers(&self, dir: Ino) -> Vec<u32> {
-        let threads = &mut self.0.lock().threads;
-        threads
-            .iter_mut()
-            .filter_map(|((id, _), it)| it.passing.take_if(|at| *at == dir).map(|_| *id))
-            .collect()
+    /// The threads that may be about to look a name up in `dir`, and the mark to give [`Self::forget_passers`] once they have.
+    pub fn passers(&self, dir: Ino) -> (Vec<u32>, u64) {
+        let tables = self.0.lock();
+        let passing = tables.threads.iter().filter(|(_, it)| it.passing.is_some_and(|(at, _)| at == dir));
+        (passing.map(|((id, _), _)| *id).collect(), tables.passes)
+    }
+
+    pub fn forget_passers(&self, dir: Ino, mark: u64) {
+        for thread in self.0.lock().threads.values_mut() {
+            thread.passing.take_if(|(at, pass)| *at == dir && *pass <= mark);
+        }
     }
 
     /// When it last looked up a name or asked for attributes.

@@ -64,7 +64,7 @@ impl Mounted {
         let clearing = async {
             for &(dir, name) in names {
                 self.gates.wait_until_clear(dir, name).await;
-                let mut passers = self.sightings.take_passers(dir);
+                let (mut passers, mark) = self.sightings.passers(dir);
                 passers.retain(|thread| ![0, renamer].contains(thread));
                 if !passers.is_empty() {
                     let (clock, entrance) = (env.clone(), self.revoker.entrance.clone());
@@ -76,6 +76,8 @@ impl Mounted {
                     };
                     env.blocking(sending).await;
                 }
+                // Not before, or a second rename there wouldn't wait for them.
+                self.sightings.forget_passers(dir, mark);
                 self.gates.wait_until_clear(dir, name).await;
             }
         };

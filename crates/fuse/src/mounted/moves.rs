@@ -84,6 +84,7 @@ impl Mounted {
     /// For a notice. Returns once the kernel has followed, or has failed to for a lease, like that of a paused node.
     ///
     /// The other node's kernel has its own locks meanwhile. So we don't wait long for a rename of ours, which may wait for those.
+    /// The old name then stays behind its cordon until the kernel has followed.
     pub async fn follow_move(self: Arc<Self>, dir: Ino) {
         if !self.known.has_parent(dir) {
             return;
@@ -92,6 +93,7 @@ impl Mounted {
         let [(finding, found), (ending, mut ended)] = [(); 2].map(|()| oneshot::channel::<()>());
         let lease = self.node.lease().1;
         let until = env.now() + lease;
+        let cordons = self.known.place(dir).map(|(parent, _)| self.cordons.keep(parent, env.now()));
         env.detach(Lane::Prompt, async move {
             mounted.lent_names.outwait_overdue(mounted.node.env().now()).await;
             let is_astray = mounted.is_left_astray(dir).await == Ok(true);
@@ -100,6 +102,7 @@ impl Mounted {
                 mounted.keep_putting_in_place(dir, until).await;
             }
             mounted.wait_for_droppers().await;
+            cordons.into_iter().flatten().for_each(|id| mounted.cordons.end(id));
             drop(ending);
         });
         // So far it needs none of the kernel's locks.

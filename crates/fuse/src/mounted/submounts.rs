@@ -42,7 +42,12 @@ impl Mounted {
         };
         names.all.lock().insert(place.clone(), (dir, Some(until)));
         names.changed.raise();
-        let _closed = self.close_gates(gates::OURSELVES, &[(place.0, &place.1)]).await;
+        // A cordon does the same, and unlike a gate lets in a renamer whose lock we need.
+        let _closed = if self.cordons.are_round(place.0, self.node.env().now()) {
+            None
+        } else {
+            Some(self.close_gates(gates::OURSELVES, &[(place.0, &place.1)]).await)
+        };
         self.clone().follow_move(dir).await;
         names.all.lock().remove(&place);
     }
@@ -92,8 +97,33 @@ impl Mounted {
 
     /// Whether this directory, which the kernel has under `name`, is on the way to some mount in our own namespace.
     async fn may_have_submounts(&self, dir: Ino, name: &[u8]) -> bool {
-        let Some((major, minor)) = self.device() else { return false };
-        let (device, since) = (format!("{major}:{minor}"), self.known.now());
+        let since = self.known.now();
+        self.ways_to_submounts().await.iter().any(|path| {
+            let (way, is_sure) = self.follow_names(Ino::ROOT, path, since, &mut BTreeSet::new());
+            way.contains(&dir)
+                || !is_sure && path.iter().skip(way.len() - 1).any(|step| step.as_bytes() == name)
+        })
+    }
+
+    /// The error for a lookup in a snapshot that this caller is denied. Some kernels, such as 6.1, would drop the name for
+    /// everybody, with the mounts beneath it. None does after `ENOMEM`, and programs don't repeat that for ever as they do `EINTR`.
+    pub async fn denial_in_snapshot(&self, name: &[u8]) -> Error {
+        let is_beyond = |path: &PathBuf| {
+            let mut steps = path.iter().map(OsStrExt::as_bytes);
+            steps.next().is_some_and(|top| shoal_node::is_reserved(Ino::ROOT, top))
+                && steps.any(|step| step == name)
+        };
+        if self.ways_to_submounts().await.iter().any(is_beyond) {
+            Error::TooMuchMemory
+        } else {
+            Error::Denied
+        }
+    }
+
+    /// From the volume's root, to each mount in our own namespace that lies on it.
+    async fn ways_to_submounts(&self) -> Vec<PathBuf> {
+        let Some((major, minor)) = self.device() else { return Vec::new() };
+        let device = format!("{major}:{minor}");
         let read = move || {
             let (table, mut paths) = (mount_table::read("self").unwrap_or_default(), Vec::new());
             for ours in table.iter().filter(|mount| mount.device == device.as_bytes()) {
@@ -103,10 +133,6 @@ impl Mounted {
             }
             paths
         };
-        self.node.env().blocking(read).await.iter().any(|path| {
-            let (way, is_sure) = self.follow_names(Ino::ROOT, path, since, &mut BTreeSet::new());
-            way.contains(&dir)
-                || !is_sure && path.iter().skip(way.len() - 1).any(|step| step.as_bytes() == name)
-        })
+        self.node.env().blocking(read).await
     }
 }

@@ -44,7 +44,7 @@ impl Snapshots {
         let is_hidden = |hidden: &Hidden| hidden.contains(dir.ino, name, found.ino);
         let is_sure = |hidden: &Hidden| !is_hidden(hidden) || !hidden.has_guessed();
         let hidden = confines::hidden_in(&self.mounted, &dir.view, asker, is_sure).await?;
-        if is_hidden(&hidden) { Err(Error::Denied) } else { Ok(()) }
+        if is_hidden(&hidden) { Err(self.mounted.denial_in_snapshot(name).await) } else { Ok(()) }
     }
 
     /// For the `open` of an `execve`.

@@ -43,7 +43,7 @@ pub use self::file::File;
 pub use self::foresight::Listed;
 pub use self::in_place::{Change, InPlace};
 pub use self::listing::Listing;
-pub use self::names::{NFS_MARKER, SMB_MARKER, vacancy};
+pub use self::names::{NFS_MARKER, SMB_MARKER, reserved_names, vacancy};
 pub use self::new::{New, Owner};
 pub use self::paths::RecentWalks;
 pub use self::read::{Reader, each_sector};

@@ -28,6 +28,12 @@ use crate::{Error, Node, Result, is_reserved};
 pub const NFS_MARKER: &[u8] = b".made-by-shoal-mount--nfs";
 pub const SMB_MARKER: &[u8] = b".made-by-shoal-mount--smb";
 
+/// The names that no file in `dir` may be given.
+pub fn reserved_names(dir: Ino) -> &'static [&'static [u8]] {
+    const IN_ROOT: &[&[u8]] = &[SMB_MARKER, NFS_MARKER, shoal_format::snapshot::DIRECTORY.as_bytes()];
+    if dir == Ino::ROOT { IN_ROOT } else { &[SMB_MARKER] }
+}
+
 /// Locks a name, and gives its key and what it names.
 pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key, Option<Entry>)> {
     if name.len() > MAX_NAME {
@@ -39,12 +45,12 @@ pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key,
     let key = Key::entry(dir, name);
     txn.lock(key.only(), intent)?;
     let entry = txn.decode(&key, Entry::decode)?;
-    if entry.is_none() && intent == Intent::Write && is_reserved(dir, name) {
-        return Err(Problem::ReadOnly.into());
-    }
-    let is_marker = name == SMB_MARKER || (dir, name) == (Ino::ROOT, NFS_MARKER);
-    if entry.is_none() && intent == Intent::Write && is_marker {
-        return Err(Error::NotPermitted.into());
+    if entry.is_none() && intent == Intent::Write && reserved_names(dir).contains(&name) {
+        return Err(if is_reserved(dir, name) {
+            Problem::ReadOnly.into()
+        } else {
+            Error::NotPermitted.into()
+        });
     }
     Ok((key, entry))
 }

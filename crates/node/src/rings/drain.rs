@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use tracing::{error, warn};
 
 use super::LeasedFile;
-use crate::fs::{File, rename, vacancy};
+use crate::fs::{File, rename, reserved_names, vacancy};
 use crate::state::{Core, Ending, State};
 use crate::txn::{Step, Txn};
 use crate::{Error, New, Owner, Rename};
@@ -85,8 +85,9 @@ impl State {
         let mut terms = None;
         if let Call::Create { lease, name, .. } | Call::Rename { lease, name } = *call {
             let lease = ring.names.in_slot(lease).filter(|it| it.terms.cover(name))?;
-            let key = Key::entry(Ino(lease.terms.dir), name);
-            matches!(self.items.get(&key), Ok(None)).then_some(())?;
+            let dir = Ino(lease.terms.dir);
+            let is_vacant = matches!(self.items.get(&Key::entry(dir, name)), Ok(None));
+            (is_vacant && !reserved_names(dir).contains(&name)).then_some(())?;
             (lease.used, lease.looks, terms) = (self.env.now(), 0, Some(&lease.terms));
         }
         if let Call::Create { name, mode, .. } = *call {

@@ -16,7 +16,7 @@ use shoal_ring::{MAX_TAKEN, Maker, Name, Terms, Wish};
 use super::asks::{Permit, is_taken};
 use super::{NameLease, Ring};
 use crate::Caller;
-use crate::fs::{ACCESS_ACL, DEFAULT_ACL, File, SET_GID, vacancy};
+use crate::fs::{ACCESS_ACL, DEFAULT_ACL, File, SET_GID, reserved_names, vacancy};
 use crate::txn::{Effect, Step, Txn};
 
 /// In a directory that can't be leased whole, the range goes this many names beyond the new one.
@@ -79,9 +79,7 @@ impl Ring {
             slot.offer(&lease.terms, lease.room);
             ring.shared.has_shared.fetch_or(lease.is_joint.into(), SeqCst);
             taken.into_iter().for_each(|key| slot.take(&key.rest));
-            if dir == Ino::ROOT {
-                slot.take(shoal_format::snapshot::DIRECTORY.as_bytes());
-            }
+            reserved_names(dir).iter().for_each(|name| slot.take(name));
             ring.names.add(lease);
             state.end_loan(dir);
             state.env.mark(Mark::NamesLeased);

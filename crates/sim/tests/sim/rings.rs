@@ -119,7 +119,7 @@ fn a_ring_is_answered_only_as_far_as_the_kernel_has_lately_allowed() {
 
 #[test]
 fn each_call_that_a_lease_does_not_allow_closes_its_ring() {
-    let names: [&[u8]; 5] = [b"", b"..", b"a/b", b"first", &[b'a'; 256]];
+    let names: [&[u8]; 6] = [b"", b"..", b"a/b", b"first", &[b'a'; 256], shoal_node::SMB_MARKER];
     let xattrs: [&[u8]; 4] = [b"user.", b"user.tag.a=", b"trusted.a", b"security.capability"];
     let mut calls = vec![
         Call::Create { lease: 1, name: b"a", mode: 0 },
