@@ -1,4 +1,4 @@
-# F141: a mount vanished if the old name of a directory above it was used again
+# F141: a mount vanished if the old name of a directory above it was used again (partly open)
 
 **Found by** an independent test of the mount.
 
@@ -8,6 +8,12 @@
 
 **Fix.** Both answers go through `refuse_old_name`. The node's own threads are exempt from the second, since they come to put the new directory there.
 
-**Tests.** `mount-vanishes-on-a-paused-node`.
+A lookup is judged by the directory that the kernel had when it began, since the answer is applied to that one wherever it has gone.
+
+**What is left.** It was lost every time, and now is in about one pause of 40. By reading, the kernel can ask about the old name just before it follows, and the node read that just after. A paused node has missed the cordon that prevents this.
+
+**A wrong guess.** Five passes in a row were taken for a fix.
+
+**Tests.** `mount-vanishes-on-a-paused-node` failed in its first round without the fix. It is now a race.
 
 **Cost.** A lookup that finds a directory replaced reads the table of mounts. If one is beneath, it waits up to a second, and can get `EINTR`, as in F112.

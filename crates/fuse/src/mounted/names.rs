@@ -9,6 +9,7 @@ use shoal_node::{Actor, Attr, Displaced, Entry, Error, FileType, New, Rename, Re
 use super::Mounted;
 use crate::gates::Closed;
 use crate::killed::unless_killed_first;
+use crate::known::Place;
 use crate::moves::{Change, Work};
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
@@ -103,18 +104,25 @@ impl Mounted {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
             b"." => self.node.find(dir).await,
             b".." => self.node.find(self.node.parent(dir).await?).await,
-            _ => match self.retries.lookup(&self.node, thread, dir, name).await {
-                Err(Error::NotFound) => {
-                    Err(Box::pin(self.refuse_old_name(thread, (dir, name.to_vec()))).await)
+            _ => self.find_by_name(thread, (dir, name.to_vec())).await,
+        }
+    }
+
+    async fn find_by_name(&self, thread: u32, place: Place) -> Result<Attr> {
+        // The kernel applies our answer to the directory that it asked about, even if that has moved meanwhile.
+        let asked_about = self.known.directory_at(&place);
+        let look = || self.retries.lookup(&self.node, thread, place.0, &place.1);
+        let found = look().await;
+        let had = self.known.directory_at(&place).or(asked_about);
+        match found {
+            Err(Error::NotFound) => Err(Box::pin(self.refuse_old_name(thread, &place, had)).await),
+            Ok(found) if self.would_drop_submounts(thread, asked_about, found.ino, &place.1).await => {
+                match Box::pin(self.refuse_old_name(thread, &place, asked_about)).await {
+                    Error::NotFound => Box::pin(look()).await,
+                    refusal => Err(refusal),
                 }
-                Ok(found) if self.would_drop_submounts(thread, (dir, name.to_vec()), found.ino).await => {
-                    match Box::pin(self.refuse_old_name(thread, (dir, name.to_vec()))).await {
-                        Error::NotFound => self.retries.lookup(&self.node, thread, dir, name).await,
-                        refusal => Err(refusal),
-                    }
-                }
-                found => found,
-            },
+            }
+            found => found,
         }
     }
 

@@ -61,38 +61,52 @@ impl Mounted {
     }
 
     /// Whether `found` would take the place of a directory with mounts beneath it. Our own threads come to put it there.
-    pub(super) async fn would_drop_submounts(&self, thread: u32, place: Place, found: Ino) -> bool {
-        match self.known.directory_at(&place).filter(|had| *had != found && !outside::is_calling(thread)) {
-            Some(had) => Box::pin(self.may_have_submounts(had, &place.1)).await,
+    pub(super) async fn would_drop_submounts(
+        &self,
+        thread: u32,
+        had: Option<Ino>,
+        found: Ino,
+        name: &[u8],
+    ) -> bool {
+        match had.filter(|had| *had != found && !outside::is_calling(thread)) {
+            Some(had) => Box::pin(self.may_have_submounts(had, name)).await,
             None => false,
         }
     }
 
-    /// For a lookup that hasn't found what the kernel has there. `NotFound` lets the kernel drop that.
-    pub(super) async fn refuse_old_name(&self, thread: u32, place: Place) -> Error {
-        let (names, env, had) = (&self.old_names, self.node.env(), self.known.directory_at(&place));
-        let noticed = || names.all.lock().get(&place).and_then(|(_, until)| *until);
+    /// For a lookup that hasn't found what the kernel `had` there. `NotFound` lets the kernel drop that.
+    pub(super) async fn refuse_old_name(&self, thread: u32, place: &Place, had: Option<Ino>) -> Error {
+        let (names, env) = (&self.old_names, self.node.env());
+        let noticed = || names.all.lock().get(place).and_then(|(_, until)| *until);
         if let Some(dir) = had
             && self.node.whereabouts(dir).await == Err(Error::NotFound)
         {
             return Error::NotFound;
         } else if outside::is_calling(thread) {
             // Our own threads pass cordons. They need no answer, but to drop a directory that has been removed.
-            return if had.is_some() || self.known.was_left(&place) {
+            return if had.is_some() || self.known.was_left(place) {
                 Error::Interrupted
             } else {
                 Error::NotFound
             };
         }
+        let is_awaited = || noticed().is_some_and(|until| env.now() < until);
         if let Some(dir) = had
-            && noticed().is_none()
+            && !is_awaited()
             && self.may_have_submounts(dir, &place.1).await
         {
-            names.all.lock().entry(place.clone()).or_insert((dir, None));
-            let _ = env.timeout(gates::LONGEST, names.changed.until(noticed)).await;
-            names.all.lock().retain(|other, (_, until)| *other != place || until.is_some());
+            // After a pause no notice may come, and the kernel is made to follow all the same.
+            let has_followed = || self.known.directory_at(place) != had;
+            if !has_followed() {
+                names.all.lock().entry(place.clone()).or_insert((dir, None));
+                let _ = env.timeout(gates::LONGEST, names.changed.when(is_awaited)).await;
+                names.all.lock().retain(|other, (_, until)| other != place || until.is_some());
+            }
+            if has_followed() {
+                return Error::Interrupted;
+            }
         }
-        if noticed().is_some_and(|until| env.now() < until) { Error::Interrupted } else { Error::NotFound }
+        if is_awaited() { Error::Interrupted } else { Error::NotFound }
     }
 
     /// Whether this directory, which the kernel has under `name`, is on the way to some mount in our own namespace.
