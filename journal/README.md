@@ -661,6 +661,10 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F231: a node that lacked a store held up a directory's move](bugs/F231-a-node-without-a-store-held-up-a-move.md)
 - [F232: an open log kept a quota lifted](bugs/F232-an-open-log-kept-a-quota-lifted.md)
 - [F233: files entered a full tree while a directory around it was relabelled](bugs/F233-an-outer-quota-lifted-an-inner-one.md)
+- [F234: deleting, or storing to a mapping, on a full host stopped the store](bugs/F234-merges-filled-the-host.md)
+- [F235: a host that stores shared, or that had just been added, was filled](bugs/F235-a-shared-or-added-host-was-not-heeded.md)
+- [F236: `remove-disk` wasn't refused when another disk's host lacked room](bugs/F236-a-removal-filled-a-host.md)
+- [F237: adding a disk makes no room while a host is full (open)](bugs/F237-a-new-disk-beside-a-full-host.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)
 - [F303: removing a disk ended a paused node](bugs/F303-removal-ends-a-paused-node.md)

@@ -221,8 +221,8 @@ pub trait Disk: Send + Sync {
     /// Small requests, such as those about the lead, don't show that.
     async fn until_unclogged(&self) {}
 
-    /// What is free on the file system that holds the disk, if the disk could outgrow that.
-    async fn host_room(&self) -> Result<Option<u64>> {
+    /// `None` if no file system of a known size holds the disk.
+    async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
         Ok(None)
     }
 

@@ -234,8 +234,18 @@ pub struct Answer {
     pub revoked: Vec<KeyId>,
     /// For [`Control::Claimed`].
     pub claimed: Since<17, Option<Note>>,
-    /// For [`Control::HostRoom`]: what is free on the file system that holds the disk, if the disk could outgrow that.
-    pub host_room: Since<17, Option<u64>>,
+    /// For [`Control::HostRoom`].
+    pub host_room: Since<17, Option<HostRoom>>,
+}
+
+/// Of the file system that holds a sparse disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRoom {
+    /// The same for disks that share it.
+    pub id: u64,
+    pub free: u64,
+    /// What the disk may yet take of that.
+    pub holes: u64,
 }
 
 /// What all clients together have asked of a store since it started.

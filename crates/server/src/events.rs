@@ -96,8 +96,16 @@ impl Troubles {
         }
         let before = std::mem::replace(&mut self.refusals, self.env.marks().get(Mark::VolumeFull));
         if self.full.observe(self.refusals > before, now) == Some(Turn::Began) {
-            let free_bytes = self.backlog.news().free_bytes;
-            warn!(event = "volume_full", free_bytes, "a node was refused space; delete files, or add a disk");
+            let news = self.backlog.news();
+            let remedy = match news.unbacked_bytes.0 {
+                0 => "add a disk",
+                _ => "make room on the fullest file system that holds a disk",
+            };
+            warn!(
+                event = "volume_full",
+                free_bytes = news.free_bytes,
+                "a node was refused space; delete files, or {remedy}"
+            );
         }
     }
 }

@@ -101,7 +101,8 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
     }
 
     let term = blank.iter().map(|(_, lead)| lead.term).max().unwrap_or_default().next();
-    let on_host = blank[0].0.host_room().await.ok().flatten().map_or(u64::MAX, |room| room.max(LEAST_HOST));
+    let on_host =
+        blank[0].0.host_room().await.ok().flatten().map_or(u64::MAX, |host| host.free.max(LEAST_HOST));
     let journal_bytes =
         settings.journal_bytes.min(blank[0].0.size().min(on_host) / 32).clamp(64 * SECTOR, 1 << 30) / SECTOR
             * SECTOR;

@@ -324,7 +324,7 @@ impl Disk for NbdDisk {
         self.ask(Control::Close).await.map(drop)
     }
 
-    async fn host_room(&self) -> Result<Option<u64>> {
+    async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
         Ok(if self.speaks(17) { self.ask(Control::HostRoom).await?.host_room.0 } else { None })
     }
 

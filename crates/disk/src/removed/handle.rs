@@ -245,7 +245,7 @@ impl Disk for Handle {
         Ok(progress == Progress::default() || pass_on!(self.has_reached(progress)).unwrap_or(true))
     }
 
-    async fn host_room(&self) -> Result<Option<u64>> {
+    async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
         Ok(pass_on!(self.host_room()).unwrap_or_default())
     }
 

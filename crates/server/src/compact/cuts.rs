@@ -17,7 +17,7 @@ use crate::space::{Loan, Need};
 /// Does nothing while the next slices can have space without. Says whether any input has changed.
 pub async fn make_room(compactor: &Compactor, jobs: &[Job], has_lacked_space: bool) -> Result<bool> {
     let budget = compactor.tools.allocator.budget();
-    let is_wanted = has_lacked_space || budget.spare(Need::Compacting) < budget.reserve() / 16;
+    let is_wanted = has_lacked_space || budget.spare(Need::Compacting) < budget.working_reserve() / 16;
     let mut has_cut = false;
     for input in jobs.iter().filter(|job| is_wanted && job.begun).flat_map(|job| &job.inputs) {
         if let Some(segment) = input.first() {

@@ -58,7 +58,7 @@ impl Intake {
             self.bytes += input.iter().map(|segment| segment.space.bytes()).sum::<u64>();
             self.overlap += overlap_if_cut([input]);
         }
-        self.bytes.min(self.overlap + budget.segment_bytes().min(budget.reserve() / 16))
+        self.bytes.min(self.overlap + budget.segment_bytes().min(budget.working_reserve() / 16))
     }
 }
 

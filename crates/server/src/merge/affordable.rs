@@ -23,7 +23,7 @@ impl Affordable {
 
     /// Even if a checkpoint is owed more than there is: merging is what makes the state smaller.
     fn spare(&self) -> u64 {
-        self.budget.spare(Need::Merging).max(self.budget.reserve() / 8)
+        self.budget.spare(Need::Merging).max(self.budget.working_reserve() / 8)
     }
 
     /// The bytes of items that would take `space` in a tree.
@@ -38,7 +38,7 @@ impl Affordable {
 
     /// The size of a middle level that the reserve can rewrite.
     pub fn middle_bytes(&self) -> u64 {
-        self.items_in(self.budget.reserve() / 4)
+        self.items_in(self.budget.working_reserve() / 4)
     }
 
     /// Every merge rewrites a middle level whole, so one that is too large must shrink before it takes more.
@@ -47,7 +47,7 @@ impl Affordable {
     }
 
     pub fn holds_deleting_up(&self) -> bool {
-        self.budget.spare(Need::Deleting) < self.budget.reserve() / 8
+        self.budget.spare(Need::Deleting) < self.budget.working_reserve() / 8
     }
 
     /// Whether the leaves for which it may have deletions are much, beside the free space.

@@ -72,6 +72,7 @@ impl Remover {
         }
         if removals.leaving.is_none() {
             self.check_can_leave(leaving.disk).map_err(refusal)?;
+            self.check_hosts(leaving.disk).await.map_err(refusal)?;
             self.append(Record::FeatureOn { name: REMOVALS.into() }).await?;
         }
         self.append(Record::Removal(Step::Began(leaving))).await?;
@@ -110,6 +111,32 @@ impl Remover {
             0 => Ok(()),
             lacking => Err(format!(
                 "the other disks lack room for what is on disk {disk}; add a disk, or free {}",
+                ByteSize(lacking)
+            )),
+        }
+    }
+
+    /// A sparse disk may have room that the file system beneath it lacks.
+    async fn check_hosts(&self, disk: usize) -> Result<(), String> {
+        if self.allocator.budget().host.is_none() {
+            return Ok(());
+        }
+        // If the free tree is damaged, the removal will say what it waits for.
+        let Ok(free) = space::free_by_disk(&self.volume, &self.published, disk..disk + 1).await else {
+            return Ok(());
+        };
+        let ((held, granted), _) = self.journal.ahead(|accounts| {
+            let whole = Extent::whole_disk(disk);
+            let held =
+                accounts.extent.bytes_within(whole).saturating_sub(accounts.granted.bytes_within(whole));
+            (held.saturating_sub(free[&disk]), accounts.granted.bytes())
+        });
+        let sizes = self.journal.sizes();
+        let used = sizes.volume.saturating_sub(sizes.free + granted);
+        match space::lack_for_moving(&self.volume, disk, held.min(used), used).await {
+            0 => Ok(()),
+            lacking => Err(format!(
+                "the file system beneath another disk lacks room for what is on disk {disk}; free {} there",
                 ByteSize(lacking)
             )),
         }

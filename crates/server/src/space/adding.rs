@@ -207,6 +207,7 @@ async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
     if adder.env.has_keys() {
         disk.refer_to(adder.volume.arbiter().name()).await?;
     }
+    super::measure_hosts(&adder.allocator, &adder.volume).await;
     adder.journal.append(Record::DiskAdded { space }).await?;
     adder.allocator.deposit(space);
     if adder.journal.sizes().is_read_only && adder.allocator.has_reserve_and(0) {

@@ -55,6 +55,11 @@ impl Budget {
         reserve_of(self.sizes.volume)
     }
 
+    /// The same, or what is kept on the tightest host if that is less.
+    pub fn working_reserve(&self) -> u64 {
+        self.host.map_or(self.reserve(), |host| host.reserve.min(self.reserve()))
+    }
+
     /// What items of so many bytes take in a tree: pages are padded to sectors, and have others above them.
     pub fn in_tree(&self, bytes: u64) -> u64 {
         (bytes + bytes / 4).saturating_mul(self.page_bytes + SECTOR) / self.page_bytes
@@ -94,22 +99,27 @@ impl Budget {
     }
 
     fn spare_in_volume(&self, need: Need) -> u64 {
-        let owed = match need {
+        self.sizes.free.saturating_sub(self.owed_before(need) + self.reserve() / 16 * need.leaves().0)
+    }
+
+    fn owed_before(&self, need: Need) -> u64 {
+        match need {
             // What is freed on a leaving disk can't repay the reserve. The room that was kept for it does.
             Need::Data | Need::Log | Need::Helping => self.owed() + self.kept_for_moving(),
             Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
             Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
-        };
-        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
+        }
     }
 
-    /// Deleting gives a host nothing back until it is merged, and so must wait for that too. Its last share is never refused.
+    /// Deleting gives a host nothing back until it is merged, and so must wait for that too.
     fn spare_on_hosts(&self, need: Need) -> Option<u64> {
-        let host =
-            self.host.filter(|_| matches!(need, Need::Data | Need::Log | Need::Helping | Need::Deleting))?;
-        Some(host.room.saturating_sub(self.owed() + host.reserve / 16 * need.leaves().0))
+        let owed = match need {
+            Need::Data | Need::Log | Need::Helping | Need::Deleting => self.owed(),
+            _ => self.owed_before(need),
+        };
+        Some(self.host?.spare(need)?.saturating_sub(owed))
     }
 
     /// What files leave for a disk that is being emptied: what is still on it, and room to work in.
@@ -130,7 +140,7 @@ impl Budget {
 
     /// Deleting has one more share, for when nothing else would ever make room.
     pub fn need_of_deleting(&self) -> Need {
-        if self.is_stalled && self.spare(Need::Deleting) < self.reserve() / 16 {
+        if self.is_stalled && self.spare(Need::Deleting) < self.working_reserve() / 16 {
             Need::DeletingLast
         } else {
             Need::Deleting
@@ -140,7 +150,7 @@ impl Budget {
     /// Compaction may borrow that share once its own is all but gone, and no merge will change that. Merging's is idle then too.
     /// If it waited instead, deleting would spend all the rest on small chunks, and no purge could then read them all.
     pub fn need_of_compacting(&self) -> Need {
-        let is_stuck = !self.sizes.can_merge && self.spare(Need::Compacting) < self.reserve() / 16;
+        let is_stuck = !self.sizes.can_merge && self.spare(Need::Compacting) < self.working_reserve() / 16;
         if is_stuck { Need::Merging } else { Need::Compacting }
     }
 
@@ -148,7 +158,10 @@ impl Budget {
     pub fn spare_for_compacting(&self) -> u64 {
         match self.need_of_compacting() {
             Need::Compacting => self.spare(Need::Compacting),
-            last => self.sizes.free.saturating_sub(self.reserve_at_hand / 16 * last.leaves().0),
+            last => {
+                let on_hosts = self.host.and_then(|host| host.spare(last)).unwrap_or(u64::MAX);
+                self.sizes.free.saturating_sub(self.reserve_at_hand / 16 * last.leaves().0).min(on_hosts)
+            }
         }
     }
 

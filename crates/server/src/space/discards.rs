@@ -3,7 +3,7 @@
 //! A discard can take as long as writing did, and nothing interrupts it: not a refill of the pool, nor the fence of a
 //! new leader. So none is long, and nobody waits for more than one.
 //!
-//! Invariant: what is being discarded is resting in the accounts, and no settlement has it.
+//! Invariant: what is being discarded is resting in the accounts and no settlement has it, or is still on loan from the pool.
 
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub const PIECE_BYTES: u64 = 8 << 20;
 pub struct Discards {
     to_do: ExtentSet,
     pub done: ExtentSet,
+    /// What jobs have borrowed and not spent. It goes back to the pool afterwards.
+    pub lent: ExtentSet,
 }
 
 impl Discards {
@@ -46,11 +48,18 @@ impl Discards {
         spared
     }
 
-    fn next_pieces(&mut self, disks: usize) -> Option<Vec<Extent>> {
-        let first = |disk| Some(self.to_do.within(Extent::whole_disk(disk)).next()?.split_front(PIECE_BYTES));
+    pub fn is_busy(&self) -> bool {
+        !self.to_do.is_empty() || !self.lent.is_empty()
+    }
+
+    /// Also says whether they are lent.
+    fn next_pieces(&mut self, disks: usize) -> Option<(Vec<Extent>, bool)> {
+        let are_lent = !self.lent.is_empty();
+        let space = if are_lent { &mut self.lent } else { &mut self.to_do };
+        let first = |disk| Some(space.within(Extent::whole_disk(disk)).next()?.split_front(PIECE_BYTES));
         let pieces = Vec::from_iter((0..disks).filter_map(first));
-        pieces.iter().for_each(|piece| self.to_do.remove(*piece));
-        Some(pieces).filter(|pieces| !pieces.is_empty())
+        pieces.iter().for_each(|piece| space.remove(*piece));
+        (!pieces.is_empty()).then_some((pieces, are_lent))
     }
 }
 
@@ -58,9 +67,14 @@ impl Discards {
 pub async fn discard_rested(allocator: Arc<Allocator>, volume: Volume) -> Result<()> {
     loop {
         let next = || allocator.state.lock().discards.next_pieces(volume.disks().count());
-        let pieces = allocator.ripened.until(next).await;
+        let (pieces, are_lent) = allocator.ripened.until(next).await;
         try_join_all(Vec::from_iter(pieces.iter().map(|piece| volume.discard(*piece)))).await?;
         allocator.env.marks().add(Mark::Discard, pieces.len() as u64);
-        allocator.state.lock().discards.done.extend(pieces);
+        let state = &mut *allocator.state.lock();
+        if are_lent {
+            pieces.into_iter().for_each(|piece| state.pool.insert(piece));
+        } else {
+            state.discards.done.extend(pieces);
+        }
     }
 }

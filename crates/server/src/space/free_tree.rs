@@ -112,6 +112,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let state = &mut *allocator.state.lock();
             hurry |= std::mem::take(&mut state.starving);
             let (pinned, now) = (state.pins > 0, env.now());
+            let is_short = is_short || state.hosts.are_in_reserve();
             while let Some((since, space)) = state.resting.front_mut() {
                 let may_be_cut_short = if pinned { hurry && is_short } else { hurry || is_crowded };
                 let most = match !pinned && now - *since >= settings.rest_time {
@@ -134,7 +135,8 @@ pub async fn settle(settler: Settler) -> Result<()> {
         }
         let appetite = {
             let state = &mut *allocator.state.lock();
-            state.discards.take_from(&mut ripe, state.hosts.are_tight() && !is_crowded);
+            let takes_all = state.hosts.are_tight() && !is_crowded || state.hosts.are_in_reserve();
+            state.discards.take_from(&mut ripe, takes_all);
             if is_short || state.pool.is_out_of_large {
                 // A disk that is nearly full will soon be written there again. If not, the pool is swept.
                 let lacking = allocator.target.saturating_sub(state.pool.large_bytes());

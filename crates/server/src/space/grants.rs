@@ -171,8 +171,10 @@ fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, is_reclaiming: boo
     let (lent, _) = allocator.journal.ahead(|accounts| {
         accounts.members.values().filter(|member| member.is_helper).map(|member| member.grant.bytes()).sum()
     });
+    let is_room_coming =
+        || allocator.budget().is_room_coming(lent) && !(is_deleting && allocator.are_hosts_spent(lent));
     is_deleting && (allocator.is_at_work() || allocator.is_in_an_outage())
-        || (is_reclaiming || allocator.budget().is_room_coming(lent)) && allocator.uptime() < since + PATIENCE
+        || (is_reclaiming || is_room_coming()) && allocator.uptime() < since + PATIENCE
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.

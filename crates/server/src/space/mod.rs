@@ -47,7 +47,7 @@ pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, most_at_once, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
-pub use self::hosts::{measure_hosts, watch_hosts};
+pub use self::hosts::{lack_for_moving, measure_hosts, watch_hosts};
 pub use self::keeper::keep_snapshots;
 pub use self::leaks::{free_leaks, is_damaged};
 pub use self::pool::{Need, Pool, Resort};
@@ -75,11 +75,14 @@ pub struct Allocator {
     /// Somebody wants a settlement, or one has finished.
     wanted: Signal,
     settled: Signal,
+    /// The hosts have been asked for their room.
+    measured: Signal,
     /// There may be more to discard.
     ripened: Signal,
     keeper_wanted: Signal,
     /// Held by whoever frees space that nothing leads to, so that it isn't freed twice.
     finding_leaks: tokio::sync::Mutex<()>,
+    measuring: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -160,9 +163,11 @@ impl Allocator {
             holds: holds.clone(),
             wanted: Signal::default(),
             settled: Signal::default(),
+            measured: Signal::default(),
             ripened: Signal::default(),
             keeper_wanted: Signal::default(),
             finding_leaks: Default::default(),
+            measuring: Default::default(),
         }
     }
 
@@ -222,6 +227,17 @@ impl Allocator {
         is_much
     }
 
+    /// Ends the rest of what has been freed, and waits for the next settlement.
+    async fn hurry_settlement(&self) {
+        let settlements = {
+            let mut state = self.state.lock();
+            state.starving = true;
+            state.settlements
+        };
+        self.wanted.raise();
+        self.settled.when(|| self.state.lock().settlements > settlements).await;
+    }
+
     /// A deletion lacks space.
     fn press(&self) {
         let (was_held, now) = (self.holds_back(Work::Compacting), self.env.now());
@@ -229,6 +245,11 @@ impl Allocator {
         // Or deleting would take its last share before compaction had had a turn.
         state.compacted = if was_held { now } else { state.compacted };
         state.pressed_until = now + LULL;
+        // A host counts nothing as free while it rests.
+        if state.hosts.are_in_reserve() {
+            state.starving = true;
+            self.wanted.raise();
+        }
     }
 
     /// For each round of the leader's watch, which goes on only once every disk has answered.
@@ -359,15 +380,23 @@ impl Loan {
         self.taken.lock().is_empty()
     }
 
+    /// Whether it is for many writers, which no grant holds to the budget.
+    fn is_for_job(&self) -> bool {
+        matches!(self.need, Need::Merging | Need::Compacting)
+    }
+
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {
-        self.borrow(|pool| {
+        let taken = self.borrow(|pool| {
             if self.is_for_slices && pool.is_depleted() {
                 return pool.take_longest(self.need, least, most.min(MIN_LOG_EXTENT));
             }
-            let is_one_of_many = matches!(self.need, Need::Merging | Need::Compacting);
             let share = (pool.bytes() / WRITERS / SECTOR * SECTOR).max(least);
-            pool.take(self.need, resort, least, if is_one_of_many { most.min(share) } else { most })
-        })
+            pool.take(self.need, resort, least, if self.is_for_job() { most.min(share) } else { most })
+        })?;
+        if self.is_for_job() {
+            self.allocator.state.lock().hosts.spend(taken.len);
+        }
+        Some(taken)
     }
 
     fn borrow<T: IntoIterator<Item = Extent> + Clone>(&self, take: impl FnOnce(&mut Pool) -> T) -> T {
@@ -423,8 +452,13 @@ impl Loan {
 
 #[async_trait]
 impl Space for Loan {
-    async fn take(&self, least: u64, most: u64) -> Result<Extent> {
+    async fn take(&self, least: u64, mut most: u64) -> Result<Extent> {
         let allocator = &self.allocator;
+        if self.is_for_job() {
+            allocator.wait_for_hosts(self.need, least).await?;
+            let share = allocator.state.lock().hosts.spare(self.need) / WRITERS / SECTOR * SECTOR;
+            most = most.min(share.max(least));
+        }
         // A settlement can't wait for itself. Nor can a checkpoint wait for one, whose record may
         // be waiting for the room in the journal that the checkpoint will make.
         let mut tries = if matches!(self.need, Need::FreeTree | Need::Checkpoint) { 0 } else { TRIES };
@@ -435,13 +469,8 @@ impl Space for Loan {
             if let Some(extent) = take(Resort::First).or_else(|| has_waited.then(|| take(Resort::Last))?) {
                 return Ok(extent);
             }
-            let (settlements, refills) = {
-                let mut state = allocator.state.lock();
-                state.starving = true;
-                (state.settlements, state.refills)
-            };
-            allocator.wanted.raise();
-            allocator.settled.when(|| allocator.state.lock().settlements > settlements).await;
+            let refills = allocator.state.lock().refills;
+            allocator.hurry_settlement().await;
             has_waited = true;
             // If the pool was refilled and others got there first, the volume is anything but full.
             tries -= u64::from(allocator.state.lock().refills == refills);
@@ -456,7 +485,9 @@ impl Space for Loan {
 
     fn give_back(&self, extent: Extent) {
         self.taken.lock().remove(extent);
-        self.allocator.state.lock().pool.insert(extent);
+        let state = &mut *self.allocator.state.lock();
+        state.pool.insert(extent);
+        state.hosts.refund(if self.is_for_job() { extent.len } else { 0 });
     }
 
     fn longest(&self) -> Option<u64> {
@@ -470,7 +501,14 @@ impl Space for Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let pool = &mut self.allocator.state.lock().pool;
-        self.taken.get_mut().iter().for_each(|extent| pool.insert(extent));
+        let (taken, mut state) = (std::mem::take(self.taken.get_mut()), self.allocator.state.lock());
+        if self.is_for_job() && state.hosts.are_in_reserve() {
+            // A job that has failed must leave the next as much room.
+            state.discards.lent.insert_all(&taken);
+            drop(state);
+            self.allocator.ripened.raise();
+        } else {
+            taken.iter().for_each(|extent| state.pool.insert(extent));
+        }
     }
 }

@@ -304,14 +304,18 @@ impl Medium for Files {
         })
     }
 
-    fn host_room(&self) -> io::Result<Option<u64>> {
+    fn host_room(&self) -> io::Result<Option<shoal_format::reservation::HostRoom>> {
         let (host, mut holes) = (rustix::fs::fstatvfs(&self.dir)?, self.size);
         for chunk in self.chunks.iter().filter_map(OnceLock::get) {
             holes = holes.saturating_sub(chunk.file.metadata()?.blocks() * 512);
         }
+        // A device's number means something only on its own machine. If that can't be told, the disk is taken to be alone.
+        let (boot, dir) = (std::fs::read("/proc/sys/kernel/random/boot_id"), rustix::fs::fstat(&self.dir)?);
+        let machine = boot.unwrap_or_else(|_| dir.st_ino.to_le_bytes().into());
+        let id = xxhash_rust::xxh3::xxh3_64_with_seed(&machine, dir.st_dev);
+        let free = host.f_bavail.saturating_mul(host.f_frsize);
         // A file system with no limit gives no size.
-        Ok(Some(host.f_bavail.saturating_mul(host.f_frsize))
-            .filter(|room| host.f_blocks > 0 && *room < holes))
+        Ok((host.f_blocks > 0).then_some(shoal_format::reservation::HostRoom { id, free, holes }))
     }
 
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {

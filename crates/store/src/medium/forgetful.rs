@@ -54,7 +54,7 @@ impl<M: Medium> Medium for Forgetful<M> {
         self.medium.size()
     }
 
-    fn host_room(&self) -> io::Result<Option<u64>> {
+    fn host_room(&self) -> io::Result<Option<shoal_format::reservation::HostRoom>> {
         self.medium.host_room()
     }
 

@@ -44,8 +44,8 @@ pub trait Medium: Send + Sync {
     /// they are data. Calling a hole data is allowed.
     fn stretch_at(&self, offset: u64) -> io::Result<(u64, bool)>;
 
-    /// What is free on the file system beneath a sparse medium, if that is too little to fill its holes.
-    fn host_room(&self) -> io::Result<Option<u64>> {
+    /// Only a sparse medium has a host.
+    fn host_room(&self) -> io::Result<Option<shoal_format::reservation::HostRoom>> {
         Ok(None)
     }
 
