@@ -16,6 +16,9 @@ The hook is set at the first unsaved change, writable `open` with a twin, or per
 A mount that had done nothing would then hold that lock, and one that started beside a paused node would be busy, and late.
 A read-only remount flushes the file too, and so does the process's death, so the hook is then set again in the same way.
 
+An independent test of this found two faults. The process opened the hook by a number of the node's in `/proc`, which is another program's if that `/proc` is an outer namespace's. Accounts were then appended to that program's output.
+It now gets the number that `/proc` itself gives, and checks the inode (`hook-writes-into-a-strangers-file`). And rings kept their leases after a flush, so nothing set the hook again (`umount-after-a-run-and-a-refused-remount`).
+
 ## A copy's `umount`
 
 While changes come, the node reads the table of mounts of each namespace that it can see (`fuse/copies.rs`). If the mount is at two places, it commits each change before it answers, and ends the leases of `shoal run`.
@@ -33,7 +36,8 @@ A namespace can also be made and unmounted while the node is paused, as in `unhe
 The same holds for the mount itself while it has no hook:
 
 - The node lacks the rights, or the kernel has no accounting.
-- The mount was moved before its first change, or setting the hook has taken over 2 s.
+- The mount was moved, covered or made read-only by itself before its first change, or a directory above it was renamed. The node logs that, and tries again ever more seldom.
+- Setting the hook has taken over 2 s.
 - Only stores to older mappings have come since the hook's process was killed, or a read-only remount was refused.
 
 **Tests.** `umount-beside-a-copy`, `umount-beside-an-unnoticed-copy`, `umount-beside-an-overlay`, `umount-after-a-run-beside-a-copy` and `umount-of-a-copy-beside-a-chroot`. `unheard-umount` is expected to fail.

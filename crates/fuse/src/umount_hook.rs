@@ -7,6 +7,7 @@
 //! The hook is set before the first unsaved change is answered. A read-only remount or the keeper's death flushes it too,
 //! and it is then set again before the next.
 
+use std::ffi::CString;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -16,12 +17,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use fuser::{FileAttr, ReplyAttr, ReplyEntry};
+use nix::errno::Errno;
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Mode, StatxFlags, statx};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_env::{Env, Instant, Signal};
-use tracing::debug;
+use tracing::info;
 
-use crate::entrance::Entrance;
+use crate::entrance::{Entrance, ONLY_PATH};
 use crate::snapshots::HOOK;
 use crate::{convert, outside};
 
@@ -77,7 +80,9 @@ impl UmountHook {
         let outcome = with_path(entrance, |path| self.start_keeper(path));
         let mut state = self.state.lock();
         if let Err(error) = outcome {
-            debug!(%error, "`umount` won't reach this mount while it has a copy");
+            if state.pause.is_zero() {
+                info!(%error, "`umount` can't reach this mount beside a copy; run `sync` on it first");
+            }
             state.pause = FIRST_PAUSE.max(2 * state.pause);
             (state.line, state.not_before) = (None, env.now() + state.pause);
         } else {
@@ -116,7 +121,9 @@ fn with_path(entrance: &Entrance, call: impl FnOnce(&str) -> io::Result<()>) -> 
     let hold = move || {
         let hook =
             outside::within(&entrance.open_dir(&entrance.at)?, || outside::open_by_number(HOOK))?.ok()?;
-        tell.send(format!("/proc/{}/fd/{}", nix::unistd::gettid(), hook.as_raw_fd())).ok()?;
+        // Our own number for this thread is another's there, if `/proc` is that of an outer namespace.
+        let thread = std::fs::read_link("/proc/thread-self").ok()?;
+        tell.send(format!("/proc/{}/fd/{}", thread.display(), hook.as_raw_fd())).ok()?;
         used.recv().ok()
     };
     std::thread::scope(|scope| {
@@ -135,12 +142,21 @@ pub fn run(hook: &str) -> io::Result<()> {
     }
     // Only in a namespace of our own. Anywhere else this would replace the machine's accounting.
     assert_eq!(std::process::id(), 1);
-    let hook = std::ffi::CString::new(hook)?;
-    // SAFETY: it only reads the path.
-    nix::errno::Errno::result(unsafe { libc::acct(hook.as_ptr()) })?;
+    keep_accounts_in(hook)?;
     let mut line = UnixStream::from(rustix::io::dup(io::stdin())?);
     line.write_all(&[0])?;
     line.read_to_end(&mut Vec::new()).map(drop)
+}
+
+/// The kernel would append to any other file. The path can lead to one if the node has died, and its number has been used again.
+fn keep_accounts_in(hook: &str) -> io::Result<()> {
+    let hook = rustix::fs::open(hook, ONLY_PATH, Mode::empty())?;
+    if statx(&hook, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?.stx_ino != HOOK.0 {
+        return Err(io::Error::other("that isn't a mount's hook"));
+    }
+    let path = CString::new(format!("/proc/self/fd/{}", hook.as_raw_fd()))?;
+    // SAFETY: it only reads the path.
+    Ok(Errno::result(unsafe { libc::acct(path.as_ptr()) }).map(drop)?)
 }
 
 fn attr() -> FileAttr {

@@ -197,6 +197,8 @@ impl Filesystem for Router {
             let mounted = self.snapshots.mounted.clone();
             self.snapshots.mounted.node.env().detach(Lane::Prompt, async move {
                 mounted.umount_hook.note_flushed();
+                // Their next permits set it again.
+                mounted.rings.end_leases();
                 mounted.save_before_ending().await;
                 reply.ok()
             })
