@@ -10,8 +10,10 @@ It did the same with right clocks, if a spoilt file had been put right by `cp -a
 
 **Options.** To refuse dates in the future only helps until they have passed. To keep every differing copy in its place would leave all the work since the last run without a backup.
 
-**Fix.** The first run after a possible loss keeps both. It backs up the original, and the former copy stays beside it as `.shoal-kept-NUMBER-NAME`. A file that an earlier run has kept is still replaced once it is written, since its times must then have changed on the volume.
+**Fix.** After a possible loss a run keeps both. It backs up the original, and the former copy stays beside it as `.shoal-kept-NUMBER-NAME`.
+
+**Wrong guess.** At first a file that an earlier run had kept was still replaced once its times changed. An independent test broke that in three ways: a second restore, an `rsync --inplace` back that was cut short, and a failure to make the second name (`second-restore-replaces-a-kept-copy`, `backup-takes-half-a-copy-in-place-for-a-rewrite`, `backup-replaces-a-copy-that-it-once-failed-to-keep`).
 
 **Tests.** `backup-takes-a-fast-clocks-file-for-a-rewrite`, `backup-replaces-a-good-copy-by-a-spoilt-one-after-a-restore` and `interrupted-backups-copy-is-replaced-after-a-restore`.
 
-**Cost.** Each file that was rewritten between the last run and such a run takes its room twice, and is named, until `--repair`.
+**Cost.** Each kept file that is rewritten, and each that was since the last run before the loss, takes its room twice, and is named, until `--repair`.

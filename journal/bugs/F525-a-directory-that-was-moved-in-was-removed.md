@@ -10,6 +10,6 @@
 
 **Fix.** Files beneath a directory that something else has changed are kept as lost ones are, so new versions are still backed up. Every run but a repair keeps `.shoal-kept-…` in the top by its name, and the run that makes one exits with 1.
 
-**Tests.** `backup-removes-a-directory-that-was-moved-in` and `backup-removes-what-it-set-aside-to-keep`.
+**Tests.** `backup-removes-a-directory-that-was-moved-in` and `backup-removes-what-it-set-aside-to-keep`. At first the volume's own files of such names were kept too, once deleted (`backup-keeps-a-deleted-file-for-its-name`).
 
 **Cost.** In that case the files that users deleted or rewrote beneath the directory are kept and named too.

@@ -10,6 +10,8 @@
 
 **Test.** `ceph-claim-takes-half-a-rollback`.
 
-**Cost.** Two more small reads and a write for each image, four times a second. No sync waits for them. The stamp is in a sector that 0.3.0 already keeps from the volume.
+**Cost.** Three more small reads and two writes for each image, four times a second. No sync waits for them. The stamp is in a sector that 0.3.0 already keeps from the volume.
 
-**Limits.** An image of 0.2.0 has no such sector until `shoal upgrade`. And if a whole rollback is followed at once by half of one to a *later* snapshot, the end is behind the header, as it is after a crash.
+**Limits.** An image of 0.2.0 has no such sector until `shoal upgrade`.
+
+**A hole in the fix.** An independent test showed that half a rollback to a *later* snapshot still passed, since an end may lag after a crash too. The header now also says what the end has at least (`ceph-half-a-rollback-to-a-later-snapshot`).

@@ -22,8 +22,10 @@ pub struct History {
     #[serde(skip)]
     pub has_flags: bool,
     last_commit: CommitNo,
-    /// It changes whenever there may have been one, and is 0 until the first.
     repairs: u64,
+    /// Until then release 0.2.0 may lead between any two leaders, and it counts no repair after the first.
+    #[serde(default)]
+    is_upgraded: bool,
     is_damaged: bool,
 }
 
@@ -31,21 +33,21 @@ impl History {
     pub fn now(status: &Status) -> Self {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let has = |feature: &str| status.features.iter().any(|name| name == feature);
-        // Until `shoal upgrade`, release 0.2.0 may lead between any two leaders, and it counts no repair after the first.
-        let uncounted = if has(REPAIR) && !has(KERNEL_FILES) { status.lineage.0.lead } else { 0 };
         Self {
             time: (time.as_secs() as i64, time.subsec_nanos().into()),
             lead: status.lineage.0.lead,
             has_flags: has(FLAGS),
             last_commit: status.last_commit,
-            repairs: (status.lineage.0.repairs + u64::from(has(REPAIR))).wrapping_add(uncounted),
+            repairs: status.lineage.0.repairs + u64::from(has(REPAIR)),
+            is_upgraded: has(KERNEL_FILES),
             is_damaged: status.damage.iter().any(|damage| !damage.is_of_data()),
         }
     }
 
     /// A repair is counted as it begins, and the damage is listed until it ends.
     pub fn is_repaired_since(&self, earlier: Option<&Self>) -> bool {
-        let counted = earlier.filter(|it| it.lead != 0 && self.lead != 0);
+        let counted =
+            earlier.filter(|it| it.lead != 0 && self.lead != 0 && (it.is_upgraded || it.lead == self.lead));
         self.is_damaged
             || earlier.is_some_and(|it| it.is_damaged)
             || self.repairs != counted.map_or(0, |it| it.repairs)

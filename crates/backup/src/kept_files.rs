@@ -10,9 +10,9 @@ use crate::tree::{Entry, join, split, unless};
 const NAME_MAX: usize = 255;
 
 impl Copier<'_> {
-    /// False if `copy` must stay. A lost file is back once its original has the same contents and tags, or has been written
-    /// since the copy was made. A later date alone proves nothing, since `mv` and `rsync` bring in earlier ones.
-    /// Nor does writing a part of the copy, which is all that a `cp` back leaves if it is cut short.
+    /// False if `copy` must stay in its place. A lost file is back once its original has the same contents and tags. If that
+    /// has been written since the copy was made, both are kept. A later date alone doesn't count, since `mv` and `rsync` bring
+    /// in earlier ones. Nor does writing a part of the copy, which is all that a `cp` back leaves if it is cut short.
     pub fn release(&self, path: &[u8], reason: Reason, copy: &Entry, original: &Entry) -> io::Result<bool> {
         let (Reason::Lost(last_run) | Reason::Doubted(last_run)) = reason else {
             return self.is_equal(copy, original);
@@ -31,11 +31,8 @@ impl Copier<'_> {
             let is_whole = copy.status.len() == original.status.len() && self.has_data_of(original, copy)?;
             return Ok(is_whole && original.has_all_tags_of(copy)?);
         }
-        // Only if an earlier run has kept this very file has the original been seen to change. Else its date may be a fast clock's.
-        if !self.known.paths.contains_key(path) {
-            self.keep_beside(path, reason, copy)?;
-        }
-        Ok(true)
+        // Dates can't tell new work from an older version by a fast clock, or from a copy back that is half done.
+        self.keep_beside(path, reason, copy).map(|()| true)
     }
 
     /// Gives `copy` a second name, which is the same at each attempt, and keeps it under that.

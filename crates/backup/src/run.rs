@@ -1,5 +1,6 @@
 //! The steps of one run, and what the marker says between them.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use crate::complaints::{Complaints, is_lack_of_room, is_of_damage};
@@ -68,6 +69,7 @@ impl Backup<'_> {
         if may_have_lost || has_moved && had_kept {
             exceptions.suspect_losses(self.marker.last_time());
         }
+        let former = self.marker.equals.clone();
         if may_have_lost || !can_go_on {
             self.marker.equals = None;
         }
@@ -82,7 +84,7 @@ impl Backup<'_> {
         self.marker.home = self.source.home.clone().or(self.marker.home.take());
         self.staging.tidy(self.marker.exceptions.as_deref())?;
         if !repair {
-            for path in self.kept_in_top(&snapshot)? {
+            for path in self.kept_in_top([Some(&snapshot), former.as_ref()])? {
                 exceptions.paths.entry(path).or_insert(Reason::Lost(self.marker.last_time()));
             }
         }
@@ -98,14 +100,14 @@ impl Backup<'_> {
     }
 
     /// What runs have put there for the operator. Its times are those of their own work, so only its name can tell.
-    fn kept_in_top(&self, snapshot: &str) -> io::Result<Vec<Vec<u8>>> {
-        let mut kept = Vec::new();
-        for name in self.copy.top()?.names()?.into_iter().filter(|name| is_kept_in_top(name)) {
-            if !self.source.tree(snapshot)?.find(&name).is_ok_and(|original| original.is_some()) {
-                kept.push(name);
-            }
-        }
-        Ok(kept)
+    /// A name that any of the `snapshots` has is the volume's.
+    fn kept_in_top(&self, snapshots: [Option<&String>; 2]) -> io::Result<BTreeSet<Vec<u8>>> {
+        let is_in = |snapshot: &String, name: &[u8]| {
+            matches!(self.source.tree(snapshot).and_then(|tree| tree.find(name)), Ok(Some(_)))
+        };
+        let mut names = self.copy.top()?.names()?;
+        names.retain(|name| is_kept_in_top(name) && !snapshots.iter().flatten().any(|it| is_in(it, name)));
+        Ok(names)
     }
 
     fn exceptions(&self) -> io::Result<Exceptions> {

@@ -111,7 +111,7 @@ pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
             label.index
         )));
     }
-    if !matches!(kind, ClaimKind::Copy(_)) && tail::is_ahead_of_header(&record.image)? {
+    if !matches!(kind, ClaimKind::Copy(_)) && tail::is_of_another_moment(&record.image)? {
         return Ok(Err(format!(
             "the image named as disk {} has its start and its end from different moments: a rollback was cut short, or it was \
              copied while in use. Roll it back again, or copy a snapshot. To salvage what it has: shoal claim copy NAME",

@@ -69,6 +69,8 @@ pub struct Record {
     /// The furthest that has been read.
     pub written: Mutex<Option<Written>>,
     pub noting: Mutex<()>,
+    /// Held while the stamp is repeated in the tail, which no sync must wait for.
+    pub repeating: Mutex<()>,
 }
 
 fn admission(node: Incarnation, admitted: bool) -> Pair {
@@ -85,6 +87,7 @@ impl Record {
             branch: 0.into(),
             written: Mutex::default(),
             noting: Mutex::default(),
+            repeating: Mutex::default(),
         }
     }
 

@@ -118,6 +118,7 @@ pub fn verify(record: &Record) -> io::Result<u64> {
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {
     verify(record)?;
     raise_and_note(record, image, term)?;
+    let _alone = record.repeating.lock();
     let (count, branch) = (record.furthest.load(SeqCst), record.branch.load(SeqCst));
     tail::repeat_stamp(image, &encode(Stamp { count, branch }))
 }

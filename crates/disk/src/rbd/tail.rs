@@ -3,7 +3,8 @@
 //! A volume leaves the image's last sector unused. That has the line `shoal-tail OFFSET`, with its own place, and so has the header.
 //!
 //! `rbd snap rollback` goes from start to end too, but over an image that has that line already. So a leader repeats its
-//! `stamp` after the line, once the header has it. An end that is further on than its header is from another moment.
+//! `stamp` after the line: first at the end, and then in the header. An end whose stamp isn't between the header's two is
+//! from another moment.
 
 use std::io;
 
@@ -55,16 +56,26 @@ fn stamp_offset(image: &Image) -> io::Result<Option<u64>> {
         .map(|tail| tail + 512))
 }
 
-/// For a stamp that the header has had.
+/// For a stamp that the header has had. Calls must not overlap.
 pub fn repeat_stamp(image: &Image, stamp: &[u8; 512]) -> io::Result<()> {
-    let Some(offset) = stamp_offset(image)? else { return Ok(()) };
-    let old = image.read(offset, 512)?.try_into().expect("it is that long");
-    image.replace(offset, &old, stamp).map(drop)
+    let Some(at_end) = stamp_offset(image)? else { return Ok(()) };
+    for offset in [at_end, OFFSET + 512] {
+        let old = image.read(offset, 512)?.try_into().expect("it is that long");
+        if !image.replace(offset, &old, stamp)? {
+            break;
+        }
+    }
+    Ok(())
 }
 
-pub fn is_ahead_of_header(image: &Image) -> io::Result<bool> {
-    let Some(offset) = stamp_offset(image)? else { return Ok(false) };
-    // In this order, since a leader may be raising both.
-    let Some(seen) = stamp::decode(&image.read(offset, 512)?) else { return Ok(false) };
-    Ok(!marks::read(image)?.has_reached(stamp::read(image)?, seen))
+pub fn is_of_another_moment(image: &Image) -> io::Result<bool> {
+    let Some(at_end) = stamp_offset(image)? else { return Ok(false) };
+    let read = |offset| image.read(offset, 512).map(|sector| stamp::decode(&sector));
+    // In this order, since a leader may be raising all three.
+    let (Some(least), Some(end)) = (read(OFFSET + 512)?, read(at_end)?) else { return Ok(false) };
+    let now = stamp::read(image)?;
+    // The end moves to a new branch first, so it may differ from a `least` that is still on a former one.
+    let is_behind =
+        if end.branch == least.branch { end.count < least.count } else { least.branch == now.branch };
+    Ok(is_behind || !marks::read(image)?.has_reached(now, end))
 }
