@@ -9,6 +9,8 @@
 **Fix.** An unlock goes on without a caller that is killed (`Locks::outliving`). The kernel may give that owner's number to the next program, so later calls on the file's locks wait for it, as they do for a closed description.
 A try for a lock is withdrawn, as an interrupted wait is. A test and a seek are dropped.
 
-**Tests.** `kill-a-lock-holder-during-an-outage`.
+A second test handled SIGTERM by exiting, and SIGKILL then did nothing: Linux drops signals to a process that is exiting. So such a caller counts as killed.
+
+**Tests.** `kill-a-lock-holder-during-an-outage` and `kill-an-exiting-lock-holder-during-an-outage`.
 
 **Cost.** Each `close` allocates once more.

@@ -82,9 +82,18 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
 
 /// Whether a thread is the kernel's own. A worker of `io_uring` isn't.
 pub fn is_kernels(thread: u32) -> bool {
+    has_flag(thread, libc::PF_KTHREAD)
+}
+
+/// It is closing its files, and no signal reaches it any more.
+pub fn is_exiting(thread: u32) -> bool {
+    has_flag(thread, libc::PF_EXITING)
+}
+
+fn has_flag(thread: u32, flag: i32) -> bool {
     let stat = read(thread, "stat").unwrap_or_default();
     let flags = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(6)?.parse::<u32>().ok());
-    flags.is_some_and(|flags| flags & libc::PF_KTHREAD as u32 != 0)
+    flags.is_some_and(|flags| flags & flag as u32 != 0)
 }
 
 /// Whether a write is seen to be asynchronous, and we can't rule out that it has `RWF_NOAPPEND`.

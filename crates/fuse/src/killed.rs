@@ -63,7 +63,7 @@ pub async fn death_of(env: &Env, thread: u32) {
     }
     loop {
         env.sleep(BETWEEN_LOOKS).await;
-        if env.blocking(move || is_killed(thread)).await {
+        if env.blocking(move || is_killed(thread) || callers::is_exiting(thread)).await {
             return;
         }
     }
