@@ -16,8 +16,10 @@ The hook is set at the first unsaved change, writable `open` with a twin, or per
 A mount that had done nothing would then hold that lock, and one that started beside a paused node would be busy, and late.
 A read-only remount flushes the file too, and so does the process's death, so the hook is then set again in the same way.
 
-An independent test of this found two faults. The process opened the hook by a number of the node's in `/proc`, which is another program's if that `/proc` is an outer namespace's. Accounts were then appended to that program's output.
+An independent test of this found three faults. The process opened the hook by a number of the node's in `/proc`, which is another program's if that `/proc` is an outer namespace's. Accounts were then appended to that program's output.
 It now gets the number that `/proc` itself gives, and checks the inode (`hook-writes-into-a-strangers-file`). And rings kept their leases after a flush, so nothing set the hook again (`umount-after-a-run-and-a-refused-remount`).
+And while a paused node had the root's attributes, our look kept the mount busy after its change had been answered, so that `umount -l` didn't sync even with no copy.
+The look is now given up after a second, and changes are committed while an attempt outlasts their wait (`umount-while-the-hook-waits`).
 
 ## A copy's `umount`
 
@@ -37,10 +39,10 @@ The same holds for the mount itself while it has no hook:
 
 - The node lacks the rights, or the kernel has no accounting.
 - The mount was moved, covered or made read-only by itself before its first change, or a directory above it was renamed. The node logs that, and tries again ever more seldom.
-- Setting the hook has taken over 2 s.
+- The root's attributes couldn't be had within a second. The same follows.
 - Only stores to older mappings have come since the hook's process was killed, or a read-only remount was refused.
 
 **Tests.** `umount-beside-a-copy`, `umount-beside-an-unnoticed-copy`, `umount-beside-an-overlay`, `umount-after-a-run-beside-a-copy` and `umount-of-a-copy-beside-a-chroot`. `unheard-umount` is expected to fail.
 
-**Cost.** A mount that has made a change has one more small process, and that change waits for it to start. Beside a copy, `umount` now waits out an outage, as it does without one.
+**Cost.** A mount that has made a change has one more small process, and that change waits for it to start, or for a second if a silent node has the root. Beside a copy, `umount` now waits out an outage, as it does without one.
 On a mount that is bound into a container, each change takes as long as an `fsync`. `--only-fsync-saves` turns all this off, and `syncfs` still saves there. Any other mount makes one more system call for each change.

@@ -113,13 +113,16 @@ pub type GivenUp = Shared<oneshot::Receiver<()>>;
 
 /// A [`call`] whose lookups stop waiting once it is `given_up`. They would keep the mount busy, with no program to show for it.
 pub fn errand<T: Send>(given_up: GivenUp, errand: impl FnOnce() -> T + Send) -> Option<T> {
-    call(|| {
-        let thread = nix::unistd::gettid().as_raw() as u32;
-        ERRANDS.lock().insert(thread, given_up);
-        let result = as_passer(errand);
-        ERRANDS.lock().remove(&thread);
-        result
-    })
+    call(|| until_given_up(given_up, || as_passer(errand)))
+}
+
+/// The same, for one that waits at no gate. Only within a [`call`].
+pub fn until_given_up<T>(given_up: GivenUp, errand: impl FnOnce() -> T) -> T {
+    let thread = nix::unistd::gettid().as_raw() as u32;
+    ERRANDS.lock().insert(thread, given_up);
+    let result = errand();
+    ERRANDS.lock().remove(&thread);
+    result
 }
 
 /// For the requests that following a path can send. After any other error of a lookup, the kernel would drop the name, and unmount what is beneath it.

@@ -17,18 +17,23 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use fuser::{FileAttr, ReplyAttr, ReplyEntry};
+use futures::FutureExt;
+use futures::channel::oneshot;
 use nix::errno::Errno;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, StatxFlags, statx};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
-use shoal_env::{Env, Instant, Signal};
-use tracing::info;
+use shoal_env::{Env, Instant, Lane, Signal};
+use tracing::warn;
 
 use crate::entrance::{Entrance, ONLY_PATH};
+use crate::outside::GivenUp;
 use crate::snapshots::HOOK;
 use crate::{convert, outside};
 
-/// Setting it needs the root's attributes, whose holder may be waiting for the very change that waits here.
+/// For the root's attributes, which setting it needs. Their holder may be paused, or waiting for the very change that waits here.
+const ROOT_PATIENCE: Duration = Duration::from_secs(1);
+/// For a whole attempt.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// After a failure. It doubles with each that follows.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -53,12 +58,14 @@ struct State {
 
 impl UmountHook {
     /// Returns once it is set, if it can be. It is left alone unless it `is_needed`.
+    ///
+    /// False if an attempt is still under way. That holds the mount, so even with no copy `umount -l` wouldn't sync.
     pub async fn set(
         self: &Arc<Self>,
         env: &Env,
         entrance: &Arc<Entrance>,
         is_needed: impl FnOnce() -> bool,
-    ) {
+    ) -> bool {
         let is_due = |it: &State| it.line.is_none() && it.began.is_none() && it.not_before <= env.now();
         let may_be_due = is_due(&self.state.lock());
         let is_needed = may_be_due && is_needed();
@@ -74,14 +81,17 @@ impl UmountHook {
         if let Some(left) = began.and_then(|began| PATIENCE.checked_sub(env.now() - began)) {
             let _ = Box::pin(env.timeout(left, self.tried.when(|| self.state.lock().began.is_none()))).await;
         }
+        began.is_none() || self.state.lock().began.is_none()
     }
 
     fn attempt(&self, env: &Env, entrance: &Entrance) {
-        let outcome = with_path(entrance, |path| self.start_keeper(path));
+        let (waiting, given_up) = oneshot::channel();
+        env.detach(Lane::Prompt, env.sleep(ROOT_PATIENCE).map(|()| drop(waiting)));
+        let outcome = with_path(entrance, given_up.shared(), |path| self.start_keeper(path));
         let mut state = self.state.lock();
         if let Err(error) = outcome {
             if state.pause.is_zero() {
-                info!(%error, "`umount` can't reach this mount beside a copy; run `sync` on it first");
+                warn!(%error, "`umount` can't reach this mount beside a copy; run `sync` on it first");
             }
             state.pause = FIRST_PAUSE.max(2 * state.pause);
             (state.line, state.not_before) = (None, env.now() + state.pause);
@@ -113,7 +123,11 @@ impl UmountHook {
 }
 
 /// Calls `call` with a path by which another process can open the hook, on the mount that is where ours was made. It blocks.
-fn with_path(entrance: &Entrance, call: impl FnOnce(&str) -> io::Result<()>) -> io::Result<()> {
+fn with_path(
+    entrance: &Entrance,
+    given_up: GivenUp,
+    call: impl FnOnce(&str) -> io::Result<()>,
+) -> io::Result<()> {
     if !outside::can_look() {
         return Err(io::Error::other("this process may not open files by handle"));
     }
@@ -128,8 +142,13 @@ fn with_path(entrance: &Entrance, call: impl FnOnce(&str) -> io::Result<()>) -> 
     };
     std::thread::scope(|scope| {
         let _using = using;
-        std::thread::Builder::new().spawn_scoped(scope, || outside::call(hold))?;
-        call(&told.recv().map_err(|_| io::Error::other("there is no way in where it was made"))?)
+        std::thread::Builder::new()
+            .spawn_scoped(scope, || outside::call(|| outside::until_given_up(given_up, hold)))?;
+        call(
+            &told
+                .recv()
+                .map_err(|_| io::Error::other("it isn't where it was made, or its root is out of reach"))?,
+        )
     })
 }
 

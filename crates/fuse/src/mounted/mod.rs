@@ -175,19 +175,15 @@ impl Mounted {
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
         let is_due = self.terms.commits_each_change()
             || self.revoker.entrance.side_door.get().is_some_and(|door| door.is_open())
-            || self.is_umount_unheard().await;
-        if is_due {
-            return Box::pin(self.node.commit_now()).await;
-        }
-        self.hook_umount(|| self.node.has_unsaved()).await;
-        Ok(())
+            || self.is_umount_unheard().await
+            || !self.hook_umount(|| self.node.has_unsaved()).await;
+        if is_due { Box::pin(self.node.commit_now()).await } else { Ok(()) }
     }
 
-    /// Comes before an answer that leaves anything unsaved, or lets a program make changes without asking.
-    async fn hook_umount(&self, is_needed: impl FnOnce() -> bool) {
-        if !self.terms.options.only_fsync_saves {
-            self.umount_hook.set(self.node.env(), &self.revoker.entrance, is_needed).await;
-        }
+    /// Comes before an answer that leaves anything unsaved, or lets a program make changes without asking. False if none may yet.
+    async fn hook_umount(&self, is_needed: impl FnOnce() -> bool) -> bool {
+        self.terms.options.only_fsync_saves
+            || self.umount_hook.set(self.node.env(), &self.revoker.entrance, is_needed).await
     }
 
     async fn is_umount_unheard(&self) -> bool {

@@ -259,10 +259,7 @@ impl Mounted {
     ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
-        let is_umount_unheard = async {
-            self.hook_umount(|| true).await;
-            self.is_umount_unheard().await
-        };
+        let is_umount_unheard = async { !self.hook_umount(|| true).await || self.is_umount_unheard().await };
         self.rings.check_probe(asker, dir, name, &new, is_umount_unheard).await?;
         let maker = self.maker(asker, dir, &new).await;
         let made =

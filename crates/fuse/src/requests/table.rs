@@ -25,7 +25,7 @@ use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
 use crate::killed::{outliving, unless_dead, unless_killed};
-use crate::mounted::{Mounted, nfs, send_open, send_parts, send_usage, send_xattr};
+use crate::mounted::{Mounted, nfs, send_open, send_parts, send_usage, send_xattr, writes};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
@@ -289,7 +289,7 @@ impl Filesystem for Requests {
         reply.ok();
     }
 
-    fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, file: INodeNo, by: FileHandle, process: LockOwner, reply: ReplyEmpty) {
         if self.mounted.rings.is_own_close(Asker::of(request), ino(file)) {
             return reply.ok();
         }
@@ -299,8 +299,10 @@ impl Filesystem for Requests {
         let (thread, requests, mounted) = (request.pid(), self.clone().ahead_if(true), self.mounted.clone());
         let closing = async move {
             turn.await?;
+            let is_change = writes(by) && mounted.node.may_have_stores(ino(file));
             let collected = mounted.collect_for_close(ino(file)).await;
-            mounted.locks.flush(&mounted.node, process).await.and(collected)
+            mounted.locks.flush(&mounted.node, process).await.and(collected)?;
+            if is_change { mounted.commit_if_due().await } else { Ok(()) }
         };
         answer!(requests, reply, |fs| fs.locks.outliving(thread, ino(file), closing).await, |()| reply.ok());
     }
