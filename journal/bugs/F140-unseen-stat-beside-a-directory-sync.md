@@ -4,11 +4,12 @@
 
 **How it showed.** Outside the mount's PID namespace, `stat` of a file that another node had renamed gave `ESTALE`, while a program kept listing and syncing its directory.
 
-**Cause.** A file isn't given under a new name until its old directory's lock has been seen in other hands. The `stat` held that lock shared, a sync queued for it, and our own look queued behind the sync.
-So the first try was refused, as it is beside any change of that directory. But a change's request shows us the lock, which lets the second try pass. A sync's request wasn't counted.
+**Cause, by reading.** A file isn't given under a new name until its old directory's lock has been seen in other hands. The `stat` held that lock shared, a sync queued for it, and our own look queued behind the sync. Both of the kernel's tries were refused.
 
-**Fix.** It now is: the kernel holds a directory's lock throughout its `fsync` (`fuse/requests/table.rs`). That costs nothing.
+**Fix.** It was gone before it was listed, most likely since a refused lookup now gives a stand-in (`fuse/mounted/unseen.rs`). The trial fails within 40 rounds on 0.2.0, and passed 2,700 rounds on the code that listed it.
 
-**A wrong guess.** We thought that the sync itself outlasted our patience, and meant to wait for it. But it can't begin before the `stat` has its answer.
+A directory's sync now also counts as a sight of its lock, as any change there does. That can only spare refusals, but no test is known that fails without it.
+
+**A wrong guess.** We thought that the sync itself outlasted our patience. But the first lookup of a new name waits for that sync in the kernel.
 
 **Test.** `unseen-stat-beside-a-directory-sync`.
