@@ -6,8 +6,7 @@
 //! Most files have no follower, and need no such commit. So we first ask. We know the answer from then on: nobody can open
 //! a file without taking its lock from us.
 //!
-//! They are told of a truncation too, as are mere appenders, whose kernels hold their size against any limit on sizes.
-//! A size that is too large makes no call stop early, so the lock needn't stay for that.
+//! They are told of a truncation too. A size that is too large makes no call stop early, so the lock needn't stay for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -94,7 +93,7 @@ impl State {
             // Our own kernel keeps the old size until the truncation is answered.
             self.tails.may_keep(ino, from);
         }
-        if self.locks.is_exclusive(&Key::open(ino)) || to >= from && self.growth.unfollowed.contains(&ino) {
+        if self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
             return;
         }
         if to < from {

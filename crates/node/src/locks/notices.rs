@@ -59,8 +59,7 @@ impl State {
                 self.prune_neighbours(ticket.ino);
                 self.promises.has(ticket.ino)
             }
-            Notice::Size(_) => self.follows(ticket.ino),
-            Notice::Shorter => self.promises.has(ticket.ino) && self.opens.contains_key(&ticket.ino),
+            Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
             Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Overwriting(bytes) => return self.merge_for_writer(ticket, bytes),

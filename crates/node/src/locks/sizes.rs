@@ -174,8 +174,7 @@ impl Core {
     pub async fn reopen(&self) -> Result<()> {
         let lapses = self.with(|state| state.sizes.lapses);
         for ino in self.lock_open_files().await? {
-            OptionFuture::from(self.with(|state| state.promises.has(ino).then(|| state.look_again(ino))))
-                .await;
+            OptionFuture::from(self.with(|state| state.follows(ino).then(|| state.look_again(ino)))).await;
         }
         self.with(|state| state.sizes.made_up_for = state.sizes.made_up_for.max(lapses));
         Ok(())
