@@ -7,6 +7,7 @@
 **Cause.** Thousands could be grouped by a point, a comma or a no-break space, but not by the plain space of a format such as `# ##0,00`. A number had to begin with a digit or a sign.
 
 **Fix.** With a fraction, such a cell has one meaning, and is read like any other number. `12 345` could be a telephone number, so it stays text, and is refused if its column has numbers.
+A second test found that `0.125` and `1,234.5` didn't count as numbers there.
 
 **Tests.** `a_number_with_spaces_or_no_leading_zero_is_converted_or_refused`.
 

@@ -93,6 +93,9 @@ pub struct Need {
 }
 
 impl Need {
+    /// A server ends the connection if one request has more.
+    pub const MOST_IN_A_REQUEST: usize = 64;
+
     /// Whether it waits for a file to be closed everywhere, which can take days.
     pub fn awaits_close(&self) -> bool {
         self.range.start.kind == Kind::Open && self.intent == Intent::Write

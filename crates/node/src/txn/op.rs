@@ -288,13 +288,14 @@ impl<'a> Op<'a> {
                 let rank = rank_of(&wanted[0].0);
                 let waited = *self.waited.entry(rank.0).and_modify(|times| *times += 1).or_insert(1);
                 // Its other locks of this rank can't stay pinned. If they keep being lost in the
-                // meantime, all are asked for together.
+                // meantime, as many as may be are asked for together.
                 for (keys, intent) in used.iter().filter(|(keys, _)| rank_of(keys) == rank && waited > 2) {
                     match wanted.iter_mut().find(|(other, _)| other == keys) {
                         Some((_, both)) => *both = both.with(*intent),
                         None => wanted.push((keys.clone(), *intent)),
                     }
                 }
+                wanted.truncate(Need::MOST_IN_A_REQUEST);
                 used.retain(|(keys, _)| rank_of(keys) < rank);
                 self.pins_below = (!used.is_empty()).then_some(rank);
                 let now = state.env.now();

@@ -205,5 +205,5 @@ fn inode_of(needs: &[Need]) -> Option<Ino> {
             && range::covers(&range::group(ino), &need.wish)
             && (matches!(need.intent, Intent::Read | Intent::Write) || need.range == range::body(ino))
     };
-    (needs.len() <= 64 && needs.iter().all(is_sound)).then_some(ino)
+    (needs.len() <= Need::MOST_IN_A_REQUEST && needs.iter().all(is_sound)).then_some(ino)
 }

@@ -72,6 +72,8 @@ pub struct Values {
     with_doubtful_space: BTreeMap<usize, (String, u64)>,
     /// Not counting 0 and -1, which may stand for a missing address.
     with_number: BTreeSet<usize>,
+    /// The columns with a number such as `0.125` or `1,234.5`, which may be none if commas are decimal.
+    with_decimal: BTreeSet<usize>,
 }
 
 impl Values {
@@ -111,8 +113,10 @@ impl Values {
             };
             Err(crate::Error::Row { row: *row, why: format!("{what} `{text}` could be {could}; {ADVICE}") })
         };
-        if let Some((_, (text, row))) =
-            self.with_doubtful_space.iter().find(|(column, _)| self.with_number.contains(column))
+        if let Some((_, (text, row))) = self
+            .with_doubtful_space
+            .iter()
+            .find(|(column, _)| self.with_number.contains(column) || self.with_decimal.contains(column))
         {
             let why = format!(
                 "among numbers, no range would find `{text}`; save numbers without spaces, or give --verbatim"
@@ -157,7 +161,7 @@ impl Values {
                 return Ok(None);
             }
             let plain = text.replace(' ', "");
-            return Ok(self.convert(&plain, row, column)?.or(Some(plain)));
+            return Ok(self.convert(&plain, row, column)?.or(plain.parse::<f64>().is_ok().then_some(plain)));
         }
         // Some locales have a minus sign of their own, and group thousands by a no-break space.
         if !text.is_ascii() {
@@ -178,6 +182,7 @@ impl Values {
             return Ok(None);
         }
         self.with_number.extend(as_comma.as_ref().map(|_| column));
+        self.with_decimal.extend(as_point.as_ref().map(|_| column));
         let converted = match (self.cells, as_comma, as_point) {
             (Cells::DecimalComma, number, _) | (Cells::DecimalPoint, _, number) => return Ok(number),
             (_, Some(_), _) if !text.contains(',') => {

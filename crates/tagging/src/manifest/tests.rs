@@ -88,6 +88,8 @@ fn a_number_with_spaces_or_no_leading_zero_is_converted_or_refused() {
     assert_eq!(column("a;555 123\nb;desk\nc;,").unwrap(), "a k=555 123|b k=desk|c k=,|");
     let doubt = column("a;12 345\nb;300").unwrap_err().to_string();
     assert!(doubt.starts_with("row 2: among numbers, no range would find `12 345`"), "{doubt}");
+    assert!(column("a;12 345\nb;0.125").is_err() && column("a;12 345\nb;1234.567").is_err());
+    assert_eq!(read(&b"path;k\na;1 234,5"[..], Cells::DecimalPoint).unwrap(), "a k=1 234,5|");
     assert!(read(&b"path,k\na,\"1 234,5\""[..], Cells::BySeparator).is_err());
 }
 
