@@ -14,4 +14,4 @@ A server hangs up on more than 64. The node sent it again on each new connection
 
 **Tests.** `many-orphans-beside-a-stopped-node`.
 
-**Cost.** None.
+**Cost.** None. A node of 0.2.0 can still do it under a server of this release, until it is restarted on this one.
