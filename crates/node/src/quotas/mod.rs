@@ -169,7 +169,11 @@ impl Txn<'_> {
     /// Comes after its last change. `is_certain` says that all nodes have committed for it.
     pub fn check_quotas(&mut self, is_certain: bool) -> Step<()> {
         let quotas = &mut self.state.quotas;
-        if quotas.table.all.is_empty() || self.liability == Liability::None || self.state.is_repairing {
+        let is_exempt = self.liability == Liability::None;
+        if quotas.table.all.is_empty()
+            || is_exempt && !quotas.overwrites.is_counting()
+            || self.state.is_repairing
+        {
             return Ok(());
         }
         let (mut growth, mut uses_one_up) = (SmallVec::<[(Subject, Amount); 4]>::new(), false);
@@ -187,6 +191,10 @@ impl Txn<'_> {
                     None => growth.push((subject, *amount)),
                 }
             }
+        }
+        if is_exempt {
+            growth.iter().for_each(|(subject, more)| quotas.overwrites.give_back(*subject, -more.bytes));
+            return Ok(());
         }
         let adds = |more: &Amount| more.files > 0 || more.directories > 0 || more.bytes > 0;
         let grown = growth.iter().filter(|(_, more)| adds(more)).map(|(subject, _)| *subject);

@@ -5,7 +5,7 @@
 //!
 //! *Before* means before all the overwrites that overlap in time, on any node. Heartbeats and the news pass that figure on.
 //! It ends once other files take the room: a log may stay open for ever, and its figure must not serve files that came after it.
-//! Each file then goes by the use before its own truncation.
+//! Files that are truncated from then on begin a new one.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub struct Overwrites {
     own: BTreeMap<Subject, Truncated>,
     /// As the news has it.
     heard: BTreeMap<Subject, Overwriting>,
-    /// What our other files have added while a figure stood. Up to one write's worth doesn't end it.
+    /// What our other files have added while a figure stood, less what was deleted. Up to one write's worth doesn't end it.
     taken: BTreeMap<Subject, i128>,
 }
 
@@ -31,6 +31,14 @@ struct Truncated {
     most_used: i128,
     /// The commit that has all that was written to the files which are closed. Until then other nodes may see them empty.
     last_commit: u64,
+}
+
+impl Truncated {
+    /// Those who share it keep it, since the room may be given back.
+    fn end_figure(&mut self) {
+        let most_used = std::mem::take(&mut self.most_used);
+        self.files.values_mut().for_each(|former| former.used = former.used.max(most_used));
+    }
 }
 
 /// Just before a file's truncation.
@@ -70,8 +78,9 @@ impl Overwrites {
         used > known && !is_near_limit(quota, used)
     }
 
-    /// For each quota that a change adds to, unless it gives a file its bytes back. True as for [`Self::note`].
+    /// For each quota whose use a change alters, unless it gives a file its bytes back. True as for [`Self::note`].
     pub(super) fn take(&mut self, (subject, quota): (Subject, &Quota), bytes: i128) -> bool {
+        self.give_back(subject, -bytes);
         if bytes <= 0 || !self.are_beyond((subject, quota)) {
             return false;
         }
@@ -80,9 +89,20 @@ impl Overwrites {
         let is_ended = *taken > LAST_WRITE;
         if is_ended {
             self.heard.remove(&subject);
-            self.own.entry(subject).and_modify(|ours| ours.most_used = 0);
+            self.own.entry(subject).and_modify(Truncated::end_figure);
         }
         is_ended
+    }
+
+    pub(super) fn is_counting(&self) -> bool {
+        !self.taken.is_empty()
+    }
+
+    /// That can't bring back a figure that has ended.
+    pub(super) fn give_back(&mut self, subject: Subject, bytes: i128) {
+        if let Some(taken) = self.taken.get_mut(&subject).filter(|taken| **taken <= LAST_WRITE) {
+            *taken -= bytes.clamp(0, *taken);
+        }
     }
 
     pub(super) fn allows(&self, (subject, quota): (Subject, &Quota), ino: Ino, from: u64, to: u64) -> bool {
@@ -96,10 +116,16 @@ impl Overwrites {
 
     pub(super) fn hear(&mut self, all: &[(Subject, Overwriting)]) {
         let last = std::mem::replace(&mut self.heard, all.iter().copied().collect());
+        // A figure that we have ended stays in the news until the leader has heard of that.
+        self.taken.retain(|subject, bytes| match self.heard.get(subject).copied() {
+            Some(Overwriting::UsedBefore(_)) => *bytes <= LAST_WRITE || self.heard.remove(subject).is_some(),
+            Some(Overwriting::Taken) if *bytes > LAST_WRITE => false,
+            _ => self.own.contains_key(subject),
+        });
         for (subject, ours) in &mut self.own {
             match self.heard.get(subject) {
                 Some(Overwriting::UsedBefore(theirs)) => ours.most_used = ours.most_used.max(*theirs),
-                taken @ Some(Overwriting::Taken) if taken != last.get(subject) => ours.most_used = 0,
+                taken @ Some(Overwriting::Taken) if taken != last.get(subject) => ours.end_figure(),
                 _ => {}
             }
         }
@@ -118,16 +144,14 @@ impl State {
 
     /// For a heartbeat.
     pub fn overwriting(&mut self) -> Vec<(Subject, Overwriting)> {
-        let (Overwrites { own, heard, taken }, table) = (&mut self.quotas.overwrites, &self.quotas.table);
+        let (Overwrites { own, taken, .. }, table) = (&mut self.quotas.overwrites, &self.quotas.table);
         own.retain(|_, it| !it.files.is_empty() || it.last_commit > self.commits.counts().1);
         let is_beyond = |subject, used| table.all.get(subject).is_some_and(|it| !is_near_limit(it, used));
         let beyond = own.iter().filter(|(subject, it)| is_beyond(*subject, it.most_used));
         let mut told =
             Vec::from_iter(beyond.map(|(subject, it)| (*subject, Overwriting::UsedBefore(it.most_used))));
-        taken.retain(|subject, bytes| {
-            told.extend((*bytes > LAST_WRITE).then_some((*subject, Overwriting::Taken)));
-            *bytes <= LAST_WRITE && (own.contains_key(subject) || heard.contains_key(subject))
-        });
+        let ended = taken.iter().filter(|(_, bytes)| **bytes > LAST_WRITE);
+        told.extend(ended.map(|(subject, _)| (*subject, Overwriting::Taken)));
         told
     }
 }

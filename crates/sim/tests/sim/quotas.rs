@@ -224,6 +224,26 @@ fn overwrites_beyond_a_quota_may_overlap_for_long_and_beside_small_changes() {
 }
 
 #[test]
+fn room_that_scratch_files_give_back_is_there_for_overwrites() {
+    unjudged(small(), async |cluster, [one, other], dir| {
+        let first = file_of(&one, dir, "first", 20 * MIB).await;
+        let second = file_of(&other, dir, "second", 7 * MIB).await;
+        one.change_quota(Subject::Tree(dir), bytes(8 * MIB)).await.unwrap();
+        for (node, file, sizes) in [(&one, first, [MIB / 4; 8]), (&other, second, [2 * MIB; 8])] {
+            resize(node, file, 0).await.unwrap();
+            for size in sizes {
+                one.close(file_of(&one, dir, "scratch", size).await);
+                one.unlink(dir, b"scratch").await.unwrap();
+                cluster.world.sleep(2 * SECOND).await;
+            }
+        }
+        resize(&one, first, 20 * MIB).await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        resize(&other, second, 7 * MIB).await.unwrap();
+    });
+}
+
+#[test]
 fn nothing_enters_a_full_tree_while_it_or_one_around_it_is_relabelled() {
     for is_moved in [false, true] {
         unjudged(small(), async |cluster, [one, other], outer| {
