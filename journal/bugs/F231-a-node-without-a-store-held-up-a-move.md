@@ -10,4 +10,4 @@
 
 **Test.** `cut-from-a-store-stops-a-move-above`.
 
-**Cost.** The move takes about two leases. The node is closed if the cut then outlasts `absence_timeout`.
+**Cost.** The move takes about two leases. The node is closed if the cut then outlasts `absence_timeout`. Like any silent node, it loses its unsynced work and its mount if it had renamed or deleted something beneath that directory, where the mover used to wait.
