@@ -16,6 +16,7 @@
 A sweep that has run out of threads asks no more, so it ends the mount as before. A stuck range is cut into 128 parts in place of 8, which takes fewer threads for pages that lie far apart.
 
 **What is left.** A node that is paused, and whose warden reaches no leader either, has the old deadline. The leader will go ahead without it, so the choice there is between the unsynced stores and stale pages.
+So it is under a leader of 0.2.0, which grants no respite. An independent test lost a mount with 2,000 dirty pages that way. Only upgrading the servers ends that.
 
 **Tests.** `pause-ends-a-mount-with-dirty-pages`. `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` had 6,000 pages and a warden in touch, whose pages now can go. It has 20,000, cuts the warden off too, and asserts the same.
 `a_mount_ends_if_its_pages_are_too_many_to_go_in_any_time` does so with the warden in touch, and `a_writer_waits_for_a_long_sweep_and_the_stores_beneath_it_fail` has the former case.
