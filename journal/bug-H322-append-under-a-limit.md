@@ -18,4 +18,4 @@ A local file system would write the part that fits, and then send `SIGXFSZ`. A c
 
 **Seen once since.** In an independent check of the promises (`sizes`, seed 266536), an append got `EFBIG` 1.5 ms before another node's `truncate` returned, and 4 ms after a third had appended at the new end. By reading, the kernel holds the limit against its own size without asking, and kernels are told one after another, as in K3. It has no trial of its own, and no fix has been tried.
 
-**A fix that was tried.** Only a size that is too large refuses an append, so it is enough to tell appenders of truncations. That made `append-under-a-later-limit` pass twice. The tests of sizes passed too, but an independent test found that it costs a paused node its work: each appender's look needs the file's lock. So it was undone. The history has its code.
+**A fix that was tried.** Only a size that is too large refuses an append, so it is enough to tell appenders of truncations. That made `append-under-a-later-limit` pass twice. The tests of sizes passed too, but an independent test found that it cost other nodes their work. An idle appender's look took the file's lock from a writer that was paused, or from a truncating node that lacked a store. So it was undone. The history has its code.

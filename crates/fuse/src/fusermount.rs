@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use nix::unistd::{ForkResult, Pid, fork, geteuid};
-use rustix::fs::{Mode, RenameFlags, renameat_with};
+use rustix::fs::{Mode, RenameFlags, XattrFlags, renameat_with};
 use rustix::io::{Errno, FdFlags};
 use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount_change};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
@@ -186,6 +186,20 @@ fn finish(mut command: Command) -> io::Result<()> {
     if ended.status.success() { Ok(()) } else { Err(io::Error::other(said.trim())) }
 }
 
+/// Gives a directory the group, ACLs and mode of the one that it replaces. A group that we may not give it gets no rights.
+fn copy_rights(old: &Path, new: &File) -> io::Result<()> {
+    let (found, mut acl) = (old.metadata()?, vec![0; 1 << 16]);
+    let has_group = std::os::unix::fs::fchown(new, None, Some(found.gid())).is_ok();
+    for name in ["system.posix_acl_access", "system.posix_acl_default"] {
+        match rustix::fs::getxattr(old, name, &mut acl[..]) {
+            Ok(len) => rustix::fs::fsetxattr(new, name, &acl[..len], XattrFlags::empty())?,
+            // It may have inherited one.
+            Err(_) => _ = rustix::fs::fremovexattr(new, name),
+        }
+    }
+    new.set_permissions(Permissions::from_mode(found.mode() & if has_group { !0 } else { !libc::S_IRWXG }))
+}
+
 /// A new directory next to the place of a mount. It is removed when dropped, if it is still there.
 struct Beside(PathBuf);
 
@@ -209,7 +223,7 @@ impl Beside {
         let exchanged = renamer.rename().and_then(|()| {
             uncover(&self.0)
                 .and_then(|()| ensure_unclaimed(&self.0, Some(dead)))
-                .and_then(|()| beneath.set_permissions(self.0.metadata()?.permissions()))
+                .and_then(|()| copy_rights(&self.0, &beneath))
                 .inspect_err(|_| drop(renamer.rename()))
         });
         exchanged.inspect_err(|_| drop(unmount(&self.0))).map(|()| connection)
@@ -222,7 +236,7 @@ impl Beside {
         restrictions: Restrictions,
     ) -> io::Result<OwnedFd> {
         ensure_unclaimed(at, dead)?;
-        fs::set_permissions(&self.0, at.metadata()?.permissions())?;
+        copy_rights(at, &File::open(&self.0)?)?;
         let mut renamer = Renamer::start(&self.0, at, RenameFlags::empty())?;
         let connection = mount_and_seal(&self.0, restrictions)?;
         renamer.rename().inspect_err(|_| drop(unmount(&self.0))).map(|()| connection)
