@@ -6,6 +6,6 @@
 
 **Cause.** ext4 gives `ENOSPC` when one file's attributes outgrow a block. A run that lacks room removes the versions that it has set aside.
 
-**Fix.** That error counts as a lack of room only if the destination has less than 1 MiB free. Never counting it would leave a truly full destination with no way to make room.
+**Fix.** That error counts as a lack of room only if the destination has less than 1 MiB free. Root's reserve counts, which our first fix missed (`long-tags-in-roots-reserve`). Never counting it would leave a truly full destination with no way to make room.
 
 **Test.** `long-tags-make-a-backup-drop-former-versions`.

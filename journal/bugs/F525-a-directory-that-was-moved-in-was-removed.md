@@ -12,4 +12,6 @@
 
 **Tests.** `backup-removes-a-directory-that-was-moved-in` and `backup-removes-what-it-set-aside-to-keep`. At first the volume's own files of such names were kept too, once deleted (`backup-keeps-a-deleted-file-for-its-name`).
 
+A directory also stays closed while such files, or unread ones, are kept in it. An independent test found that missing (`backup-opens-a-directory-with-doubted-files`, `backup-opens-a-directory-with-an-unread-one`).
+
 **Cost.** In that case the files that users deleted or rewrote beneath the directory are kept and named too.

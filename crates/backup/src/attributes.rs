@@ -126,8 +126,7 @@ impl Entry {
 
     /// Whether its file system has space for any attribute.
     fn has_room_left(&self) -> bool {
-        rustix::fs::statvfs(self.path())
-            .is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= AMPLE_BYTES)
+        rustix::fs::statvfs(self.path()).is_ok_and(|it| it.f_bfree.saturating_mul(it.f_frsize) >= AMPLE_BYTES)
     }
 
     /// To all but root.

@@ -144,7 +144,7 @@ impl<'a> Copier<'a> {
                         .found
                         .lock()
                         .beneath(path)
-                        .any(|(path, it)| matches!(it, Reason::Lost(_)) && !is_keeper(path))
+                        .any(|(path, it)| it.may_be_last_copy() && !is_keeper(path))
                 {
                     return Err(io::Error::other("it stays closed while files are kept in it"));
                 }

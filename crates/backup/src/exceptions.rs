@@ -35,6 +35,11 @@ impl Reason {
         !matches!(self, Self::Unfinished | Self::Removed)
     }
 
+    /// Of a file that the volume once had.
+    pub fn may_be_last_copy(&self) -> bool {
+        self.keeps() && *self != Self::Foreign
+    }
+
     pub fn error(self) -> io::Error {
         let why = match self {
             Self::Unfinished => "it isn't as the last run left it",

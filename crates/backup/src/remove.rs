@@ -16,7 +16,8 @@ impl Copier<'_> {
             let why = "it is kept while other files can't be read, since it may have their former names";
             surplus.drain(..).for_each(|path| self.fail(&path, Reason::Unfinished, io::Error::other(why)));
         }
-        let may_have_lost = self.known.paths.values().any(|reason| matches!(reason, Reason::Lost(_)));
+        let may_have_lost =
+            self.known.paths.values().any(|reason| matches!(reason, Reason::Lost(_) | Reason::Doubted(_)));
         let has_made_room =
             self.complaints.lock().lack_room() && !may_have_lost && self.staging.remove_former()?;
         if deleted.is_empty() && surplus.is_empty() {
