@@ -12,4 +12,6 @@
 
 **Cost.** There a run looks at every original too, unless it has `--quick`.
 
-**Limits.** A write by such a clock still passes if it keeps the size and its `mtime` is set back, or if the backup's snapshot is gone. As with [rot](U7-rotten-backups-and-returning-snapshots.md), only `--repair` would tell.
+**Limits.** A write by such a clock still passes if it keeps the size and its `mtime` is set back. As with [rot](U7-rotten-backups-and-returning-snapshots.md), only `--repair` would tell.
+
+**Still open** (`backup-onto-shoal-undoes-a-slow-clocks-change`). If the backup's snapshot is gone, only times can tell, so such a change passes for the backup's own file and is replaced. To doubt every file instead would keep all that users have deleted or rewritten, and fail each such run on a Shoal destination though nobody had touched it. That wasn't built.
