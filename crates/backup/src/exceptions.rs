@@ -68,6 +68,8 @@ pub struct Exceptions {
     pub directories: BTreeSet<Vec<u8>>,
     /// When runs began and ended, for as long as any path is [`Reason::Unread`]. The marker has no room for so many.
     pub attempts: BTreeSet<(Time, Time)>,
+    /// For a run that follows a repair alone: a file that was written after this time is new work, and replaces its copy.
+    pub new_work_from: Option<Time>,
 }
 
 impl Exceptions {

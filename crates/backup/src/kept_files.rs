@@ -31,7 +31,11 @@ impl Copier<'_> {
             let is_whole = copy.status.len() == original.status.len() && self.has_data_of(original, copy)?;
             return Ok(is_whole && original.has_all_tags_of(copy)?);
         }
-        // Dates can't tell new work from an older version by a fast clock, or from a copy back that is half done.
+        let is_new_work = self.known.new_work_from.is_some_and(|from| original.mtime() >= from);
+        if is_new_work && matches!(reason, Reason::Lost(_)) {
+            return Ok(true);
+        }
+        // Otherwise dates can't tell new work from an older version by a fast clock, or from a copy back that is half done.
         self.keep_beside(path, reason, copy).map(|()| true)
     }
 

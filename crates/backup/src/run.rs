@@ -66,6 +66,9 @@ impl Backup<'_> {
             !repair && !is_first && (may_be_restored || now.is_repaired_since(earlier.or(latest)));
         // A run that is given up may have moved the files that are kept.
         let has_moved = self.marker.run.as_ref().is_some_and(|run| run.has_detached);
+        // The last run's snapshot shows that the disks haven't gone back.
+        let is_only_repaired = may_have_lost && are_kept && !had_kept && self.marker.run.is_none();
+        exceptions.new_work_from = is_only_repaired.then(|| earlier.map_or((0, 0), |it| it.time));
         if may_have_lost || has_moved && had_kept {
             exceptions.suspect_losses(self.marker.last_time());
         }
