@@ -14,6 +14,8 @@ It did the same with right clocks, if a spoilt file had been put right by `cp -a
 
 **Wrong guess.** At first a file that an earlier run had kept was still replaced once its times changed. An independent test broke that in three ways: a second restore, an `rsync --inplace` back that was cut short, and a failure to make the second name (`second-restore-replaces-a-kept-copy`, `backup-takes-half-a-copy-in-place-for-a-rewrite`, `backup-replaces-a-copy-that-it-once-failed-to-keep`).
 
+**After a repair alone,** with the last run's snapshot still there and nothing kept, a file dated after that run replaces its copy as before. Keeping both there failed every backup during the upgrade of a repaired volume (`upgrade-put-back-and-upgrade`). That leaves a [suspicion](U21-leads-in-the-latest-fixes.md).
+
 **Tests.** `backup-takes-a-fast-clocks-file-for-a-rewrite`, `backup-replaces-a-good-copy-by-a-spoilt-one-after-a-restore` and `interrupted-backups-copy-is-replaced-after-a-restore`.
 
 **Cost.** Each kept file that is rewritten, and each that was since the last run before the loss, takes its room twice, and is named, until `--repair`.
