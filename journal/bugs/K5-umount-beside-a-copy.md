@@ -42,6 +42,9 @@ The same holds for the mount itself while it has no hook:
 - The root's attributes couldn't be had within a second. The same follows.
 - Only stores to older mappings have come since the hook's process was killed, or a read-only remount was refused.
 
+Two suspicions weren't followed up. Linux is thought to hold one mutex for the machine while `acct` opens its file. A node that is paused just then would keep other mounts there busy, and committing each change, until it runs again.
+And one `umount -l` in 17 lost a write beside remounts, killed keepers and a sandbox's writer. That was before the look at the root had a bound, which may have been the cause.
+
 **Tests.** `umount-beside-a-copy`, `umount-beside-an-unnoticed-copy`, `umount-beside-an-overlay`, `umount-after-a-run-beside-a-copy` and `umount-of-a-copy-beside-a-chroot`. `unheard-umount` is expected to fail.
 
 **Cost.** A mount that has made a change has one more small process, and that change waits for it to start, or for a second if a silent node has the root. Beside a copy, `umount` now waits out an outage, as it does without one.
