@@ -240,11 +240,19 @@ impl Desk {
             let mut pause = PAUSES[0];
             loop {
                 let began = desk.env.now();
-                let _ = desk.dial(&server).await;
+                let _ = select(pin!(desk.dial(&server)), pin!(desk.until_ignored())).await;
                 pause = if desk.env.now() - began > PAUSES[1] { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
                 desk.env.sleep(pause).await;
             }
         })
+    }
+
+    /// A server that had our hello as a standby sends no welcome on that connection, even once it leads.
+    async fn until_ignored(&self) {
+        self.env.sleep(2 * PATIENCE).await;
+        if self.open_files.was_welcomed() {
+            std::future::pending::<()>().await;
+        }
     }
 
     fn follow_standbys(self: &Arc<Self>, addresses: Vec<String>) {
