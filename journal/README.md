@@ -638,12 +638,22 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F131: `chown`, `chmod` and `fallocate` gave `EIO` after they had taken effect](bugs/F131-call-fails-after-taking-effect.md)
 - [F132: `mkdir` gives `ESTALE` beside a node that moves the directory](bugs/F132-mkdir-beside-a-mover.md)
 - [F134: a node panicked after its waiting mount was unmounted](bugs/F134-unmounting-a-waiting-mount.md)
-- [F140: an unseen `stat` gives `ESTALE` beside a directory's sync (open)](bugs/F140-unseen-stat-beside-a-directory-sync.md)
+- [F140: an unseen `stat` gives `ESTALE` beside a directory's sync](bugs/F140-unseen-stat-beside-a-directory-sync.md)
+- [F141: a mount vanished if the old name of a directory above it was used again (partly open)](bugs/F141-a-new-directory-dropped-a-mount.md)
+- [F142: a mount on a file doesn't follow another node's rename (open)](bugs/F142-mount-on-a-renamed-file.md)
+- [F143: a directory's handle is stale while another node renames it (open)](bugs/F143-handle-of-a-renamed-directory.md)
+- [F144: during an outage, SIGKILL didn't end a program that held a lock](bugs/F144-a-killed-holder-of-a-lock-did-not-end.md)
+- [F145: mounts vanished, and `stat` gave `EINTR`, when a rename met other changes in its parent](bugs/F145-cordons-beside-other-changes.md)
+- [F146: a denied lookup in a snapshot unmounted root's cover (partly open)](bugs/F146-a-denial-dropped-a-mount-in-a-snapshot.md)
+- [F147: a request for 65 locks stopped one node after another](bugs/F147-a-request-for-too-many-locks.md)
 - [F150: a sync of one file didn't save stores to another's mapping](bugs/F150-sync-of-another-file.md)
 - [F151: a sync fails because something harmless held a dropped page (open)](bugs/F151-held-page-fails-a-sync.md)
 - [F152: beside dirty mapped pages, SIGKILL ended no call during an outage](bugs/F152-kill-beside-held-write-backs.md)
 - [F153: after an outage, a `read` into a mapping returned without its bytes](bugs/F153-read-into-a-mapping-lost-in-an-outage.md)
-- [F154: syncs fail on a node that has no descriptors left (open)](bugs/F154-sync-with-no-descriptors-left.md)
+- [F154: syncs failed on a node that had no descriptors left](bugs/F154-sync-with-no-descriptors-left.md)
+- [F155: a killed reader waited for other programs' changes](bugs/F155-a-close-waited-for-others-commits.md)
+- [F156: reads into mappings stall for a lease beside `munmap` (a limit)](bugs/F156-reads-into-mappings-beside-remapping.md)
+- [F157: a mount that started across a failover failed after a minute](bugs/F157-a-warden-that-was-never-welcomed.md)
 - [F201: a search saw two nodes' moves out of order](bugs/F201-a-search-saw-moves-out-of-order.md)
 - [F202: a search showed what `chmod` had closed](bugs/F202-a-search-showed-what-chmod-had-closed.md)
 - [F203: `@mtime` missed a busy directory](bugs/F203-a-search-missed-a-busy-directory.md)
@@ -678,6 +688,11 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F320: a leader on a lossy link no longer stepped aside](bugs/F320-a-lossy-leader-stays.md)
 - [F321: no signal ended a wait for a file lock during an outage](bugs/F321-lock-wait-in-an-outage.md)
 - [F322: the standby that answered searches could take the lead](bugs/F322-the-searching-standby-took-the-lead.md)
+- [F323: a file lock that a paused mount didn't hold ended it, and its list never shrank](bugs/F323-a-guessed-file-lock-ended-a-mount.md)
+- [F324: a paused writer overwrote a program that had started meanwhile (open for mappings)](bugs/F324-a-paused-writer-overwrote-a-program.md)
+- [F325: holes in the fixes of running programs and stopped nodes](bugs/F325-holes-in-the-fixes-of-silent-nodes.md)
+- [F326: a user's remount dropped the group and the ACLs of its mount point](bugs/F326-a-remount-dropped-rights.md)
+- [F327: a program that ends on a silent node still gives `ETXTBSY` (open)](bugs/F327-an-ended-program-stays-busy.md)
 - [F401: a paused node missed a repair, and stopped merging for good](bugs/F401-a-paused-node-misses-a-repair.md)
 - [F402: a snapshot kept damage that had passed](bugs/F402-a-snapshot-keeps-passing-damage.md)
 - [F403: a repair failed after it had let go of the blocks](bugs/F403-a-repair-fails-too-late.md)
@@ -717,6 +732,13 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F517: holes in the fixes of F516 and F508](bugs/F517-holes-in-keeping-lost-files.md)
 - [F519: a backup disowned a file whose original it once failed to read](bugs/F519-backup-disowned-what-it-could-not-compare.md)
 - [F520: more holes in keeping lost files](bugs/F520-more-holes-in-keeping-lost-files.md)
+- [F521: a backup disowned a directory that it once failed to list](bugs/F521-backup-disowned-a-directory-it-could-not-list.md)
+- [F522: half a `cp -a` back replaced the backup's only whole copy](bugs/F522-half-a-copy-back-replaced-the-whole.md)
+- [F523: long tags passed for a full destination](bugs/F523-long-tags-passed-for-a-full-destination.md)
+- [F524: a fast clock's older version replaced the last copy of a later one](bugs/F524-a-fast-clock-passed-for-a-rewrite.md)
+- [F525: without its snapshot, a backup removed what it should have kept](bugs/F525-a-directory-that-was-moved-in-was-removed.md)
+- [F526: two ways in which putting 0.2.0 back misled a backup](bugs/F526-backups-when-the-last-release-is-put-back.md)
+- [F527: a slow clock hid a change in the destination](bugs/F527-a-slow-clock-hid-a-change-in-the-destination.md)
 - [F601: swapping an added disk at the same address ended every server](bugs/F601-a-new-disk-at-a-removed-disks-address.md)
 - [F602: the volume synced to a store that was started with `--copy`](bugs/F602-the-volume-wrote-to-a-declared-copy.md)
 - [F603: a moved volume went on writing to the former added image](bugs/F603-a-moved-volume-wrote-to-the-former-image.md)
@@ -740,6 +762,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F621: `shoal du` panicked if standard error was a closed pipe](bugs/F621-du-panicked-at-a-closed-pipe.md)
 - [F622: a restore just after a revocation admitted the key again](bugs/F622-revocation-not-yet-witnessed.md)
 - [F630: on Ceph a refused claim closed the winner's added image](bugs/F630-a-refused-claim-closed-the-winners-image.md)
+- [F631: half an `rbd snap rollback` was served](bugs/F631-half-a-rollback-was-served.md)
+- [F632: a removal called sound data damaged](bugs/F632-a-removal-called-sound-data-damaged.md)
 - [F701: `prune` deleted the objects of files that damage had taken](bugs/F701-prune-deletes-what-damage-took.md)
 - [F702: `prune` trusted a version's id](bugs/F702-prune-trusts-a-version-id.md)
 - [F703: `check --data` called a volume clean whose released data was gone](bugs/F703-check-calls-a-lost-object-clean.md)
@@ -801,6 +825,8 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F937: an SMB client opens the former file of a replaced name (open)](bugs/F937-smb-opens-a-replaced-file.md)
 - [F938: a listing by NFS hung beside a new named pipe](bugs/F938-nfs-listing-hung-beside-a-new-pipe.md)
 - [F939: a refused `mv` by SMB deleted its target (partly open)](bugs/F939-smb-refused-rename-deleted-its-target.md)
+- [F940: import kept `1 234,5` and `,5` as text](bugs/F940-numbers-with-spaces-stayed-text.md)
+- [F941: under `shoal run`, making a reserved name ended the mount](bugs/F941-a-reserved-name-ended-the-mount.md)
 - [H601: the status didn't say that a disk is old](bugs/H601-status-beside-an-old-added-disk.md)
 - [H610: without `perf_event_open`, watches never end, and syncs fail (open)](bugs/H610-watches-that-never-end.md)
 - [H623: a node that was stopped with its warden held up every lock](bugs/H623-a-stopped-node-holds-up-a-failover.md)
@@ -812,6 +838,10 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [L670: damage in a middle level blocks the root, and a repair resets directories (open)](bugs/L670-damage-in-a-middle-level.md)
 - [T1: one change of a directory's group could fail a call twice](bugs/T1-one-change-cost-two-tries.md)
 - [T6: three trials that were loosened](bugs/T6-trials-that-were-loosened.md)
+- [T940: a trial of two claims needed one of them to win](bugs/T940-a-trial-needed-one-claim-to-win.md)
+- [T950: trials hoped for what they could have waited for](bugs/T950-trials-that-hoped.md)
+- [T951: a stall of the store ended a busy machine's mount (narrowed)](bugs/T951-a-stall-ended-a-busy-mount.md)
+- [T952: the volume with every kind of state had no stamps](bugs/T952-a-made-volume-had-no-stamps.md)
 - [U2: an interrupted repair, and a damaged held tree](bugs/U2-interrupted-repairs-and-held-trees.md)
 - [U4: a node released files to a bucket that no other node reads](bugs/U4-release-to-another-bucket.md)
 - [U5: features that turn themselves on before `shoal upgrade` (not shown)](bugs/U5-features-before-an-upgrade.md)
