@@ -19,3 +19,5 @@ It did the same with right clocks, if a spoilt file had been put right by `cp -a
 **Tests.** `backup-takes-a-fast-clocks-file-for-a-rewrite`, `backup-replaces-a-good-copy-by-a-spoilt-one-after-a-restore` and `interrupted-backups-copy-is-replaced-after-a-restore`.
 
 **Cost.** Each kept file that is rewritten, and each that was since the last run before the loss, takes its room twice, and is named, until `--repair`.
+
+**A regression.** The fix also kept a second copy of a file that was rewritten after passing damage, and later runs exited with 1 (`backups-fail-after-passing-damage`). The list of exceptions now notes when only damage is suspected. No repair or restore has then put an older version in a file's place, so a rewrite replaces its copy.

@@ -70,6 +70,8 @@ pub struct Exceptions {
     pub attempts: BTreeSet<(Time, Time)>,
     /// For a run that follows a repair alone: a file that was written after this time is new work, and replaces its copy.
     pub new_work_from: Option<Time>,
+    /// Only damage is suspected. With no repair or restore, a file that can be read is the latest version.
+    pub is_only_damage: bool,
 }
 
 impl Exceptions {
@@ -119,11 +121,20 @@ impl Exceptions {
 
     /// Keeps whatever the volume no longer has as it was at `time`.
     pub fn suspect_losses(&mut self, time: Time) {
+        self.is_only_damage = false;
         self.paths.retain(|_, reason| *reason != Reason::Unfinished);
         for reason in self.paths.values_mut().filter(|reason| matches!(reason, Reason::Unread(_))) {
             *reason = Reason::Lost(time);
         }
         self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
+    }
+
+    /// The same, when the volume can't list its changes.
+    pub fn suspect_damage(&mut self, time: Time) {
+        let is_only_damage =
+            self.is_only_damage || !self.paths.values().any(|it| matches!(it, Reason::Lost(_)));
+        self.suspect_losses(time);
+        self.is_only_damage = is_only_damage;
     }
 
     /// If the list has been removed, anything may have been on it.

@@ -31,7 +31,8 @@ impl Copier<'_> {
             let is_whole = copy.status.len() == original.status.len() && self.has_data_of(original, copy)?;
             return Ok(is_whole && original.has_all_tags_of(copy)?);
         }
-        let is_new_work = self.known.new_work_from.is_some_and(|from| original.mtime() >= from);
+        let is_new_work = self.known.is_only_damage
+            || self.known.new_work_from.is_some_and(|from| original.mtime() >= from);
         if is_new_work && matches!(reason, Reason::Lost(_)) {
             return Ok(true);
         }

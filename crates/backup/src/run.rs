@@ -142,7 +142,7 @@ impl Backup<'_> {
                 // Unless the mount itself has failed, that is damage.
                 self.source.history()?;
                 let mut exceptions = self.exceptions()?;
-                exceptions.suspect_losses(self.marker.last_time());
+                exceptions.suspect_damage(self.marker.last_time());
                 self.marker.exceptions = exceptions.save(self.staging)?;
             }
         }
@@ -191,8 +191,9 @@ impl Backup<'_> {
         if is_surveyed || changes.is_none() {
             marker.verified = marker.next_tick(copy)?;
         }
+        let Exceptions { attempts, is_only_damage, .. } = before;
         marker.exceptions =
-            Exceptions { attempts: before.attempts, ..copier.found.into_inner() }.save(staging)?;
+            Exceptions { attempts, is_only_damage, ..copier.found.into_inner() }.save(staging)?;
         (marker.equals, marker.history, marker.may_remove) = (Some(run.snapshot), run.history, false);
         marker.run = None;
         marker.top_mtime = copier.original.top()?.mtime();

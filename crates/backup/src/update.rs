@@ -65,7 +65,7 @@ impl<'a> Update<'a> {
         paths.extend(stranded.iter().map(|(_, new)| (new.to_vec(), Reason::Unfinished)));
         // Of two for one path, the later counts.
         paths.sort_by_key(|(_, reason)| reason.keeps());
-        let mut after = Exceptions::default();
+        let mut after = Exceptions { is_only_damage: before.is_only_damage, ..Exceptions::default() };
         after.paths.extend(paths);
         after.directories.extend(before.directories.iter().map(|path| made.follow(path)));
         after
