@@ -21,3 +21,4 @@ It did the same with right clocks, if a spoilt file had been put right by `cp -a
 **Cost.** Each kept file that is rewritten, and each that was since the last run before the loss, takes its room twice, and is named, until `--repair`.
 
 **A regression.** The fix also kept a second copy of a file that was rewritten after passing damage, and later runs exited with 1 (`backups-fail-after-passing-damage`). The list of exceptions now notes when only damage is suspected. No repair or restore has then put an older version in a file's place, so a rewrite replaces its copy.
+Our first mend covered only a list of changes that fails. Listed damage is also taken for a repair that may be under way, so it counts as damage alone only on a volume that was never repaired. On others the second copy is still kept, until `--repair`.

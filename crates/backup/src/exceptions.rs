@@ -129,7 +129,7 @@ impl Exceptions {
         self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
     }
 
-    /// The same, when the volume can't list its changes.
+    /// The same, if no repair or restore is suspected.
     pub fn suspect_damage(&mut self, time: Time) {
         let is_only_damage =
             self.is_only_damage || !self.paths.values().any(|it| matches!(it, Reason::Lost(_)));

@@ -53,6 +53,10 @@ impl History {
             || self.repairs != counted.map_or(0, |it| it.repairs)
     }
 
+    pub fn was_never_repaired(&self) -> bool {
+        self.lead != 0 && self.repairs == 0
+    }
+
     /// For a volume that no longer has the snapshot of `earlier`. Not every restore takes a claim, but each has a new leader.
     pub fn may_be_restored_since(&self, earlier: Option<&Self>) -> bool {
         earlier.is_none_or(|it| self.lead == 0 || self.lead != it.lead || self.last_commit < it.last_commit)

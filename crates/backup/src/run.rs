@@ -69,7 +69,9 @@ impl Backup<'_> {
         // The last run's snapshot shows that the disks haven't gone back.
         let is_only_repaired = may_have_lost && are_kept && !had_kept && self.marker.run.is_none();
         exceptions.new_work_from = is_only_repaired.then(|| earlier.map_or((0, 0), |it| it.time));
-        if may_have_lost || has_moved && had_kept {
+        if may_have_lost && are_kept && !has_moved && now.was_never_repaired() {
+            exceptions.suspect_damage(self.marker.last_time());
+        } else if may_have_lost || has_moved && had_kept {
             exceptions.suspect_losses(self.marker.last_time());
         }
         let former = self.marker.equals.clone();
