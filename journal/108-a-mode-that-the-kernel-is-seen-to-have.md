@@ -34,7 +34,7 @@ A mount without root can't heed the notice of a `chown`, so there the owner coun
 Reading `create_new_entry` showed that the kernel takes in the answer to a `LINK` whatever it has heard meanwhile, and with its timeout. With the caller kept from its core during another node's `chmod`, both `access` and `stat` then gave the old mode,
 on a mount that root made. That answer now has no timeout, and looks wait for it as for a `SETATTR`'s. It costs a request for the first use of a file after each link.
 
-The answer to a `CREATE` is of the same kind, and can be of a file that the kernel has: one that another node has just put at that name, or [a ticket's](../crates/fuse/src/rings/tickets.rs). Those have no timeout now either.
+The answer to a `CREATE` is of the same kind, and can be of a file that the kernel has: one that another node has just put at that name, or [a ticket's](../crates/fuse/src/bypass/tickets.rs). Those have no timeout now either.
 
 ## `umount`, while the mount has a copy
 

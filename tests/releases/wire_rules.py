@@ -12,7 +12,7 @@ from typing import TypedDict
 
 ROOT = Path(__file__).resolve().parents[2]
 RECORD = Path(__file__).with_name("last_release.json")
-PLACES = ("format/src", "disk/src", "store/src", "node/src", "fuse/src/control", "fuse/src/snapshots")
+PLACES = ("format/src", "disk/src", "store/src", "node/src", "fuse/src/ioctl", "fuse/src/snapshots")
 # These, and all that they contain, are on a disk.
 STORED = ("State", "Record", "Inode", "Superblock", "Label", "Signpost", "Progress", "Written", "Lead", "Fork")
 

@@ -2,89 +2,28 @@
 //!
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
-//! The kernel checks permissions, and asks for names and attributes each time that it needs them, but for those that it is lent (`mounted/lending.rs`).
+//! The kernel checks permissions, and asks for names and attributes each time that it needs them, but for those that it is lent (`coherence/attrs/timeouts.rs`).
 //! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
 //! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
 
-mod accounts;
-mod apart;
-mod appenders;
-mod attach;
-mod background;
-mod budget;
-mod callers;
-mod chores;
-mod claims;
-mod clearers;
-mod control;
-mod convert;
-mod copies;
-mod cordons;
-mod credentials;
-mod droppers;
-mod endless;
-mod entrance;
-mod flags;
-mod former_ends;
-mod fusermount;
-mod gates;
-mod generation;
-mod held;
-mod hurry;
-mod kept_modes;
-mod kept_sizes;
-mod killed;
-mod known;
-mod last_requests;
-mod last_setters;
-mod lent_names;
-mod linger;
-mod listing;
-mod locks;
-mod losses;
-mod marks;
-mod measuring;
-mod memo;
-mod mount_point;
-mod mount_table;
-mod mounted;
-mod moves;
-mod open_files;
-mod options;
-mod outbox;
-mod outside;
-mod own_lookup;
-mod owners;
-mod page_readers;
+mod bypass;
+mod caller;
+mod coherence;
+mod dispatch;
+mod ioctl;
+mod limits;
+mod mount;
+mod ops;
 mod pages;
-mod peeker;
-mod port;
-mod probe;
-mod raising;
-mod reach;
-mod requests;
-mod resizers;
-mod retries;
-mod revoker;
-mod rings;
-mod seal;
-mod seekers;
-mod sentinel;
-mod setters;
-mod shares;
-mod side_door;
-mod sightings;
+mod reentry;
 mod snapshots;
-mod staggered;
-mod submissions;
-mod sure_size;
-mod sweep;
-mod umount_hook;
-mod unlinkers;
-mod unseen;
-mod vouching;
 mod warden;
-mod whole_paths;
+
+use crate::caller::peeker;
+use crate::mount::attach;
+use crate::mount::fusermount;
+use crate::mount::generation;
+use crate::mount::splice_probe;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -99,31 +38,31 @@ use futures::future::Shared;
 use shoal_node::Node;
 use tracing::{error, warn};
 
-pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
-pub use crate::chores::as_chore;
-pub use crate::control::{
+use crate::bypass::Rings;
+pub use crate::caller::low_priority::as_chore;
+pub use crate::caller::peeker::run as run_peeker;
+use crate::coherence::invalidate::Revoker;
+use crate::coherence::open_files::OpenFiles;
+use crate::dispatch::linger::Linger;
+pub use crate::dispatch::negotiate;
+use crate::dispatch::{Requests, Terms};
+pub use crate::ioctl::{
     HeldSnapshot, change_quota, changes, counts, du, paths_of, prune, query, query_after, quotas, release,
     retag, search, stage, stage_file, status,
 };
-use crate::linger::Linger;
-pub use crate::mount_point::MountPoint;
-pub use crate::mount_table::is_outside_shoal;
-use crate::mounted::Mounted;
-pub use crate::mounted::nfs::is_for_nfs;
-use crate::open_files::OpenFiles;
-pub use crate::options::{Options, Restrictions, VOLUME_XATTR, access_of, s3_of};
+pub use crate::mount::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
+pub use crate::mount::options::{Options, Restrictions, VOLUME_XATTR, access_of, s3_of};
+pub use crate::mount::point::MountPoint;
+pub use crate::mount::table::is_outside_shoal;
+pub use crate::mount::umount_hook::run as run_umount_hook;
+use crate::ops::Mounted;
+pub use crate::ops::nfs::is_for_nfs;
 pub use crate::pages::pinned::run_tester as run_page_tester;
-pub use crate::peeker::run as run_peeker;
-pub use crate::requests::negotiate;
-use crate::requests::{Requests, Terms};
-use crate::revoker::Revoker;
-use crate::rings::Rings;
-pub use crate::sentinel::abort_if_abandoned;
 pub use crate::snapshots::{
     create_snapshot, delete_snapshot, is_in_snapshots, is_snapshot_of_copy, snapshots,
 };
-pub use crate::umount_hook::run as run_umount_hook;
 use crate::warden::Warden;
+pub use crate::warden::sentinel::abort_if_abandoned;
 pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 
 /// Whether this process can use FUSE at all.
@@ -169,13 +108,13 @@ impl Mount {
     ) -> io::Result<Mount> {
         generation::settle(options.timeline, &mut program);
         let at = point.at.clone();
-        if probe::can_sendfile_give_zeros() {
+        if splice_probe::can_sendfile_give_zeros() {
             warn!(
                 "on this kernel `sendfile` and `splice` can give zeros at the end of a file that is being changed; use one with \"fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO\", such as Linux 6.12.124"
             );
             node.report_unsafe_sendfile();
         }
-        if is_root() && !outside::can_look() {
+        if is_root() && !reentry::can_look() {
             warn!(
                 "this process may not open files by handle, so the mount has the limits of one that root didn't make; give it CAP_DAC_READ_SEARCH (in Docker, `--cap-add DAC_READ_SEARCH`)"
             );

@@ -1,50 +1,38 @@
 //! A node: one machine's way into a volume.
 //!
 //! A file operation (`fs`) is a function over items, run as a transaction (`txn`) under the node's
-//! one mutex. If it lacks a lock (`locks`), an item (`fill`) or space (`space`), it stops, that is
-//! fetched, and it runs again. What it changes joins the open set (`changes`), which `commit` freezes
+//! one mutex. If it lacks a lock (`locks`), an item (`items/fill`) or space (`space`), it stops, that is
+//! fetched, and it runs again. What it changes joins the open set (`items/changes`), which `commit` freezes
 //! and writes while operations go on. Searches (`search`) take no locks at all.
 //!
 //! An operation that finds all it needs finishes within one poll, on the caller's thread.
 
-mod beats;
-mod changes;
-mod chores;
+mod bypass;
 mod cold;
 mod commit;
-mod cut_off;
-mod damaged_data;
 mod error;
 mod file_locks;
-mod fill;
-mod fs;
-mod hedge;
 mod items;
-mod kernel_files;
-mod link;
-mod lock_budget;
-mod lock_servers;
+mod kernel_cache;
 mod locks;
-mod logs;
-mod look;
+mod maintenance;
 mod meters;
-mod moving;
 mod operator;
-mod orphans;
-mod pacing;
+mod ops;
+mod prefetch;
 mod quotas;
 mod repair;
-mod revoked;
-mod rings;
 mod search;
 mod session;
-mod sieves;
 mod snapshots;
 mod space;
 mod state;
 mod totals;
 mod txn;
-mod waits;
+
+use crate::maintenance::evacuate;
+use crate::maintenance::orphans;
+use crate::session::revoked_keys;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,21 +43,24 @@ use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::wire::{Call, Hello, Purpose};
 use shoal_format::{Ino, Settings};
 
+pub use crate::bypass::{Applicant, Ring};
 pub use crate::cold::{Moved, Pruned};
-pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
+pub use crate::file_locks::etxtbsy::Using;
 pub use crate::file_locks::{LockTerms, mirror_of};
-pub use crate::fs::{
+pub use crate::kernel_cache::held_names::HeldName;
+pub use crate::kernel_cache::move_barrier::Displaced;
+pub use crate::kernel_cache::{Cached, OuterCache, Revocation, Side};
+pub use crate::meters::{Cause, Meters, Reading};
+pub use crate::operator::{disks, order, revoke_key, status};
+pub use crate::ops::{
     Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, NFS_MARKER, New, Owner,
     Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr, SetTime, Tagger, Told, Turn,
     Usage, Whence, Whereabouts, WriteBack, Writer, Written,
 };
-pub use crate::locks::{Cached, Displaced, HeldName, OuterCache, Revocation, Side, Using};
-pub use crate::meters::{Cause, Meters, Reading};
-pub use crate::operator::{disks, order, revoke_key, status};
 pub use crate::quotas::ListedQuota;
+pub use crate::repair::unreachable::cut_off;
 pub use crate::repair::{Fate, Finding, Repair, RepairPlan};
-pub use crate::rings::{Applicant, Ring};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,
@@ -111,8 +102,8 @@ impl Node {
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),
             env.start(Lane::Bulk, commit::run(core.clone())),
-            env.start(Lane::Bulk, moving::run(core.clone())),
-            env.start(Lane::Bulk, revoked::follow(core.clone())),
+            env.start(Lane::Bulk, evacuate::run(core.clone())),
+            env.start(Lane::Bulk, revoked_keys::follow(core.clone())),
             env.start(Lane::Bulk, orphans::run(core.clone())),
         ];
         let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)), is_in_place: false };

@@ -15,17 +15,29 @@ use shoal_format::wire::News;
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange, Settings, Slot};
 use tracing::error;
 
+use crate::bypass::{Rings, Shut};
 use crate::commit::Commits;
+use crate::commit::pacing::Pacer;
 use crate::file_locks::FileLocks;
-use crate::fs::{Descent, Listed, ReadAhead, RecentWalks, SectorCache, Turns};
+use crate::file_locks::etxtbsy::Programs;
 use crate::items::Items;
-use crate::link::Link;
-use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Programs, Promises, Sizes, Tails};
+use crate::kernel_cache::Promises;
+use crate::kernel_cache::notices::Notices;
+use crate::kernel_cache::owners::Owners;
+use crate::kernel_cache::size::Sizes;
+use crate::kernel_cache::size::growth::Growth;
+use crate::kernel_cache::size::own_kernel::OwnKernel;
+use crate::kernel_cache::size::tails::Tails;
+use crate::kernel_cache::size::unannounced::Onlookers;
+use crate::locks::Locks;
+use crate::maintenance::orphans::Orphans;
 use crate::meters::{Meters, Troubles};
-use crate::orphans::Orphans;
-use crate::pacing::Pacer;
+use crate::ops::{RecentWalks, SectorCache, Turns};
+use crate::prefetch::batch::Listed;
+use crate::prefetch::readahead::ReadAhead;
+use crate::prefetch::tree_walk::Descent;
 use crate::quotas::{Quotas, Relabeller};
-use crate::rings::{Rings, Shut};
+use crate::session::link::Link;
 use crate::snapshots::{Image, Snapshots};
 use crate::space::Purse;
 use crate::{Error, Result, search};
@@ -39,7 +51,7 @@ pub struct Core {
     pub search_connections: search::Connections,
     pub sectors: Arc<SectorCache>,
     pub ahead: ReadAhead,
-    pub damaged_data: crate::damaged_data::DamagedData,
+    pub damaged_data: crate::maintenance::damaged_data::DamagedData,
     pub cold: OnceLock<Arc<crate::cold::Tier>>,
     /// If this is a view of a snapshot, what stands in for the leader.
     pub image: Option<Image>,
@@ -112,9 +124,9 @@ pub struct State {
     pub file_locks: FileLocks,
     pub programs: Programs,
     pub promises: Promises,
-    pub listing: crate::kernel_files::Listing,
-    pub loans: crate::locks::Loans,
-    /// Rises whenever a directory may have got a new parent (`fs/ancestors.rs`).
+    pub listing: crate::kernel_cache::journalled::Listing,
+    pub loans: crate::kernel_cache::attr_timeouts::Loans,
+    /// Rises whenever a directory may have got a new parent (`ops/ancestors.rs`).
     pub moves: u64,
     pub notices: Notices,
     pub sizes: Sizes,
@@ -123,7 +135,7 @@ pub struct State {
     pub own_kernel: OwnKernel,
     pub onlookers: Onlookers,
     pub owners: Owners,
-    pub watchers: crate::locks::Watchers,
+    pub watchers: crate::kernel_cache::direct_reads::Watchers,
     pub items: Items,
     pub commits: Commits,
     /// Our own runs that the main tree may not hold yet.

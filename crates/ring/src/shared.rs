@@ -15,7 +15,7 @@ use crate::{ASKS, AskSlot, Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS, ST
 const FILTER_WORDS: usize = MAX_TAKEN / NAMES_IN_A_WORD;
 const NAMES_IN_A_WORD: usize = 4;
 
-/// The first page of each huge page's worth is a *guard*, in which nothing is kept (`fuse/rings/memory.rs`).
+/// The first page of each huge page's worth is a *guard*, in which nothing is kept (`fuse/bypass/memory.rs`).
 pub const PAGE: usize = 4 << 10;
 pub const HUGE_PAGE: usize = 2 << 20;
 

@@ -18,8 +18,8 @@ use shoal_node::{Error, Reader, Result, Revocation, Side};
 
 use super::Lent;
 use super::pinned::Stowed;
-use crate::mounted::Mounted;
-use crate::sweep::Inode;
+use crate::ops::Mounted;
+use crate::warden::sweep::Inode;
 
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
 /// Each that is being written back takes a thread and a descriptor.

@@ -16,9 +16,9 @@ use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use tracing::debug;
 
-use crate::attach;
-use crate::background::Background;
-use crate::requests::{HiddenRequests, Requests};
+use crate::dispatch::background::Background;
+use crate::dispatch::{HiddenRequests, Requests};
+use crate::mount::attach;
 
 /// The root has the number before it.
 pub const FIRST_TWIN: u64 = 2;

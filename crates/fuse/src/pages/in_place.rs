@@ -1,10 +1,10 @@
 //! The node's own changes to a file's contents. Each is first tried on the file alone, which nearly always will do.
 //!
-//! If it would touch a page that the twin has, it is made in pieces (`node/fs/in_place.rs`). Such a page is changed by a
+//! If it would touch a page that the twin has, it is made in pieces (`node/ops/in_place.rs`). Such a page is changed by a
 //! write to the twin, which comes back to us and is made in the file. So each byte changes once in the page, and a
 //! store that follows can't be undone. Only whole pages that lose all their contents are dropped.
 //!
-//! A `write` must be atomic. So the file gets all of it first, and the twin's pages follow (`node/locks/promises/uncopied.rs`).
+//! A `write` must be atomic. So the file gets all of it first, and the twin's pages follow (`node/kernel_cache/uncopied.rs`).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +22,7 @@ use shoal_node::{Attr, Change, Error, InPlace, Node, Place, Reader, Result, Side
 
 use super::EVERYTHING;
 use super::pinned::{Host, Late, Obstacle, OwnRead};
-use crate::mounted::Mounted;
+use crate::ops::Mounted;
 use crate::warden::Lease;
 
 /// A read's answer waits so often for a drop to end, before it takes that file's lock to be sure.
@@ -261,7 +261,8 @@ impl Mounted {
         writer: Writer,
     ) -> Result<Option<Written>> {
         let writing = self.node.write_once(ino, place, data.clone(), writer);
-        let (written, data) = (crate::killed::unless_killed(self.node.env(), thread, writing).await, &data);
+        let (written, data) =
+            (crate::dispatch::fatal_signals::unless_killed(self.node.env(), thread, writing).await, &data);
         let in_place = |it: Changing<'a>| async move { it.write(place, data, writer).await };
         self.or_in_place(written, (ino, Change::Write(data.len() as u64)), in_place).await
     }

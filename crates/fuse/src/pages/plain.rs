@@ -11,9 +11,9 @@ use futures::future::select;
 use shoal_env::Mark;
 use shoal_format::Ino;
 
-use crate::mounted::Mounted;
-use crate::outside;
-use crate::setters::Setter;
+use crate::coherence::attrs::late_replies::Setter;
+use crate::ops::Mounted;
+use crate::reentry;
 
 /// For an opener that can't get that lock, or whom its next holder may be waiting for.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ impl Mounted {
             let (entrance, setters) = (self.revoker.entrance.clone(), self.revoker.setters.clone());
             let take_lock = move || {
                 let mut has_had_it = false;
-                outside::as_looker(&entrance, &[dir], |dir| has_had_it = outside::set_no_time(dir).is_ok());
+                reentry::as_looker(&entrance, &[dir], |dir| has_had_it = reentry::set_no_time(dir).is_ok());
                 if !has_had_it {
                     while setters.has(ino) {
                         setters.wait_for(ino);
@@ -43,7 +43,7 @@ impl Mounted {
             };
             let (locking, used) =
                 (pin!(env.blocking(take_lock)), pin!(self.twins.until_through(ino, creator.handle)));
-            if locked.is_some() || outside::is_calling(thread) {
+            if locked.is_some() || reentry::is_calling(thread) {
                 let _ = env.timeout(PATIENCE, select(locking, used)).await;
             } else {
                 select(locking, used).await;

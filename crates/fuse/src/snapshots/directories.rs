@@ -11,8 +11,8 @@ use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
 use super::{DIRECTORY, Located, Prefix, Snapshots};
-use crate::control::Conversation;
-use crate::convert;
+use crate::dispatch::convert;
+use crate::ioctl::Conversation;
 
 /// The most names in one reply.
 const BATCH: usize = 256;

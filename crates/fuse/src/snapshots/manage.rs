@@ -9,8 +9,8 @@ use shoal_format::snapshot::{Problem, Summary, check_name};
 use shoal_format::{SnapshotId, codec};
 use shoal_node::{Error, Node, Result};
 
-use crate::control::Needs;
-use crate::owners::Asker;
+use crate::caller::identity::Asker;
+use crate::ioctl::Needs;
 
 /// The argument starts with an encoded [`Ask`], and then with an [`Answer`].
 const PACKET: usize = (1 << 14) - 1;
@@ -73,13 +73,13 @@ fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
     if let Ask::Create(name) | Ask::Delete(name) | Ask::OfCopy(name) = ask {
         check_name(name).map_err(|problem| io_error(failure(problem.into())))?;
     }
-    let dir = crate::chores::open_for_chore(mount)?;
+    let dir = crate::caller::low_priority::open_for_chore(mount)?;
     ask.needs().check_own_mount(&dir)?;
     let mut packet = codec::encode(ask);
     packet.resize(PACKET, 0);
     // SAFETY: the command names an argument of `PACKET` bytes, and `packet` is that long.
     if unsafe { libc::ioctl(dir.as_raw_fd(), COMMAND as _, packet.as_mut_ptr()) } < 0 {
-        return Err(crate::control::explain_refusal(io::Error::last_os_error()));
+        return Err(crate::ioctl::explain_refusal(io::Error::last_os_error()));
     }
     let (answer, _) =
         codec::decode_front::<Answer>(&packet, "answer from the mount").map_err(io::Error::other)?;
@@ -89,7 +89,7 @@ fn ask(mount: &Path, ask: &Ask) -> io::Result<Vec<Summary>> {
 /// Of the whole volume that `mount`, which is any directory of one, belongs to.
 pub fn create_snapshot(mount: &Path, name: &str) -> io::Result<()> {
     // A program can't be interrupted within an `ioctl`, so a long wait is made of many.
-    let mut delay = crate::control::Delay::default();
+    let mut delay = crate::ioctl::Delay::default();
     loop {
         match ask(mount, &Ask::Create(name.into())) {
             Err(late) if late.kind() == io::ErrorKind::WouldBlock => delay.report(late.to_string()),

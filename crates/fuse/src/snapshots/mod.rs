@@ -25,10 +25,10 @@ pub use self::manage::{create_snapshot, delete_snapshot, is_snapshot_of_copy, sn
 use self::numbers::{DIRECTORY, InUse};
 pub use self::numbers::{HOOK, Prefix, is_ours as is_in_snapshots};
 pub use self::router::Router;
-use crate::convert;
-use crate::mounted::Mounted;
-use crate::mounted::nfs::Substitute;
-use crate::owners::Asker;
+use crate::caller::identity::Asker;
+use crate::dispatch::convert;
+use crate::ops::Mounted;
+use crate::ops::nfs::Substitute;
 
 /// For how long the kernel may go by what it was told. Only that of a deleted snapshot ever runs out to any purpose.
 const KEPT_FOR: &Duration = &Duration::from_secs(60);
@@ -74,7 +74,12 @@ fn attr_of_directory() -> FileAttr {
 
 /// Answers a lookup of `.snapshots` that has found no file. None can be given that name.
 pub fn send_directory(reply: ReplyEntry) {
-    reply.entry_with_ttls(&Duration::ZERO, KEPT_FOR, &attr_of_directory(), crate::generation::of(DIRECTORY));
+    reply.entry_with_ttls(
+        &Duration::ZERO,
+        KEPT_FOR,
+        &attr_of_directory(),
+        crate::mount::generation::of(DIRECTORY),
+    );
 }
 
 /// For a search from `top`: what its hits' numbers get, and that directory's own number.
@@ -143,13 +148,15 @@ impl Snapshots {
 
     async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<(FileAttr, Generation)> {
         let (from, name) = match (dir, name) {
-            (DIRECTORY, b".") => return Ok((attr_of_directory(), crate::generation::of(DIRECTORY))),
+            (DIRECTORY, b".") => return Ok((attr_of_directory(), crate::mount::generation::of(DIRECTORY))),
             (DIRECTORY, name) => (self.root_of(name).await?, &b"."[..]),
             _ => (self.locate(dir).await?, name),
         };
         let Located { id, ref view, ino } = from;
         let found = match name {
-            b".." if ino == Ino::ROOT => return Ok((attr_of_directory(), crate::generation::of(DIRECTORY))),
+            b".." if ino == Ino::ROOT => {
+                return Ok((attr_of_directory(), crate::mount::generation::of(DIRECTORY)));
+            }
             b".." => view.find(view.parent(ino).await?).await?,
             b"." => view.find(ino).await?,
             _ => {
@@ -158,7 +165,7 @@ impl Snapshots {
             }
         };
         let shown = from.show(self.disarm(found))?;
-        self.in_use.count_lookup(id).map(|()| (shown, crate::generation::in_snapshot(id)))
+        self.in_use.count_lookup(id).map(|()| (shown, crate::mount::generation::in_snapshot(id)))
     }
 
     async fn attr(&self, ino: Ino) -> Result<FileAttr> {

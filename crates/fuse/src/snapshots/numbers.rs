@@ -16,7 +16,7 @@ use shoal_node::{Error, Result};
 const OWN_BITS: u32 = 46;
 /// `.snapshots` itself. No file's own number is 0.
 pub const DIRECTORY: Ino = Ino(1 << 62);
-/// Nor is this one any file's (`umount_hook`).
+/// Nor is this one any file's (`mount/umount_hook`).
 pub const HOOK: Ino = Ino(DIRECTORY.0 | 1 << OWN_BITS);
 
 /// Whether it is `.snapshots`, or beneath it.

@@ -7,8 +7,8 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Hidden, Result};
 
 use super::{Located, Snapshots};
-use crate::control::confines;
-use crate::owners::Asker;
+use crate::caller::identity::Asker;
+use crate::ioctl::confines;
 
 const CAPABILITIES_XATTR: &[u8] = b"security.capability";
 

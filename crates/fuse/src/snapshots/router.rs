@@ -12,12 +12,14 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 
 use super::{DIRECTORY, HOOK, Located, Snapshots, kept_for, manage, numbers};
-use crate::convert::{self, ino};
-use crate::killed::unless_killed;
-use crate::mounted::{FOR_RUNNING, send_parts, send_xattr};
-use crate::owners::Asker;
-use crate::requests::{Requests, park};
-use crate::{VOLUME_XATTR, control, umount_hook};
+use crate::caller::identity::Asker;
+use crate::dispatch::convert;
+use crate::dispatch::convert::ino;
+use crate::dispatch::fatal_signals::unless_killed;
+use crate::dispatch::{Requests, park};
+use crate::mount::umount_hook;
+use crate::ops::{FOR_RUNNING, send_parts, send_xattr};
+use crate::{VOLUME_XATTR, ioctl};
 
 pub struct Router {
     live: Requests,
@@ -43,7 +45,7 @@ impl Router {
         packet: Vec<u8>,
         reply: ReplyIoctl,
     ) {
-        let (true, Ok(dir)) = (control::is_ours(command), self.snapshots.directories.get(handle)) else {
+        let (true, Ok(dir)) = (ioctl::is_ours(command), self.snapshots.directories.get(handle)) else {
             return reply.error(Errno::ENOTTY);
         };
         let asker = Asker::of(request);
@@ -118,18 +120,18 @@ impl Filesystem for Router {
             let (asker, packet) = (Asker::of(request), packet.to_vec());
             answer!(self, request, reply, |fs| manage::answer(&fs.mounted.node, asker, fs.mounted.device(), &packet).await,
                 |packet| reply.ioctl(0, &packet));
-        } else if command == control::STAGE_FILE {
+        } else if command == ioctl::STAGE_FILE {
             let asker = Asker::of(request);
-            answer!(self, request, reply, |fs| Ok(control::answer_for_file(&fs.mounted.node, asker, (fs.mounted.device(), ino(top))).await),
+            answer!(self, request, reply, |fs| Ok(ioctl::answer_for_file(&fs.mounted.node, asker, (fs.mounted.device(), ino(top))).await),
                 |packet| reply.ioctl(0, &packet));
-        } else if is_ours(top) && crate::flags::is_ours(command) {
-            answer!(self, request, reply, |fs| crate::flags::answer_in_snapshot(command, fs.is_immutable(ino(top)).await?, room),
+        } else if is_ours(top) && crate::ioctl::flags::is_ours(command) {
+            answer!(self, request, reply, |fs| crate::ioctl::flags::answer_in_snapshot(command, fs.is_immutable(ino(top)).await?, room),
                 |packet| reply.ioctl(0, &packet));
         } else if is_ours(top) {
             self.control(request, ino(top), handle, command, packet.to_vec(), reply);
-        } else if crate::flags::is_ours(command) {
+        } else if crate::ioctl::flags::is_ours(command) {
             let (asker, packet) = (Asker::of(request), packet.to_vec());
-            answer!(self, request, reply, |fs| crate::flags::answer(&fs.mounted, asker, ino(top), command, &packet, room).await,
+            answer!(self, request, reply, |fs| crate::ioctl::flags::answer(&fs.mounted, asker, ino(top), command, &packet, room).await,
                 |packet| reply.ioctl(0, &packet));
         } else {
             self.live.ioctl(request, top, handle, flags, command, packet, room, reply);
@@ -230,7 +232,7 @@ impl Filesystem for Router {
 
         // Nobody can have an exclusive lock, so a shared one is in nobody's way. The kernel refuses those of `fcntl`.
         getlk(file: INodeNo, by: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType, reply: ReplyLock) [file] =>
-            crate::locks::send_conflict(reply, None, start..=end);
+            crate::ops::file_locks::send_conflict(reply, None, start..=end);
         setlk(file: INodeNo, by: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType, pid: u32, wait: bool,
             reply: ReplyEmpty) [file] => reply.ok();
         flock(file: INodeNo, by: FileHandle, owner: LockOwner, kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty) [file] =>

@@ -12,7 +12,7 @@ use shoal_format::lock::Intent;
 use shoal_format::totals::Request;
 
 use super::needed::Object;
-use crate::fs::File;
+use crate::ops::File;
 use crate::txn::{Effect, Step, Txn, Urgency};
 use crate::{Error, Node, Result};
 

@@ -23,7 +23,7 @@ use shoal_format::{Ino, Malformed};
 
 pub use self::fetch::Tier;
 pub use self::prune::Pruned;
-use crate::fs::{File, each_sector};
+use crate::ops::{File, each_sector};
 use crate::state::Core;
 use crate::txn::{Miss, Step, Txn};
 use crate::{Error, Node, Result};

@@ -17,7 +17,7 @@ use shoal_format::{ExtentSet, Filter, Key, Kind};
 use shoal_tree::{Difference, Scan};
 
 use super::{FILES_AT_ONCE, Tier};
-use crate::fs::File;
+use crate::ops::File;
 use crate::txn::{Effect, Urgency};
 use crate::{Error, Node, Query, Result};
 

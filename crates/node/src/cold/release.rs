@@ -26,7 +26,7 @@ use shoal_format::{Ino, Timestamp, features};
 use super::fetch::OBJECTS_AT_ONCE;
 use super::home::Proof;
 use super::{FILES_AT_ONCE, Moved};
-use crate::fs::{File, each_sector};
+use crate::ops::{File, each_sector};
 use crate::txn::{Effect, Miss, Step, Txn, Urgency};
 use crate::{Error, Node, Reader, Result};
 

@@ -16,7 +16,7 @@ use shoal_format::snapshot::Problem;
 
 use super::fetch::CHUNKS_AHEAD;
 use super::{FILES_AT_ONCE, Moved};
-use crate::fs::{ACCESS_ACL, File, each_sector};
+use crate::ops::{ACCESS_ACL, File, each_sector};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Caller, Error, Node, Result};
 

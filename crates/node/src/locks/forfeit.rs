@@ -7,8 +7,8 @@ use shoal_format::forfeit::Forfeited;
 use shoal_format::key::range;
 use shoal_format::wire::Reply;
 
-use super::PageUse;
-use crate::rings::Shut;
+use crate::bypass::Shut;
+use crate::kernel_cache::PageUse;
 use crate::state::State;
 
 #[derive(PartialEq, Eq)]

@@ -3,28 +3,14 @@
 //! Invariants: held ranges don't overlap; every uncommitted change, cached item and promise to the
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
-mod cordons;
-mod counters;
+mod busy_dirs;
 mod forfeit;
-mod growth;
-mod held_names;
-mod loans;
-mod notices;
-mod own_kernel;
-mod owners;
-mod passing;
 mod pending;
-mod programs;
-mod promises;
 mod recall;
-mod retold;
-mod sizes;
 mod stamps;
-mod streaks;
-mod tails;
-mod untold;
-mod watchers;
-mod wishes;
+mod transient;
+pub mod undo;
+mod widen;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,26 +24,11 @@ use shoal_format::shard::MainTree;
 use shoal_format::{Ino, Key, KeyRange, Kind, TreeVersion};
 use smallvec::SmallVec;
 
-pub use self::cordons::{Cordoning, Displaced};
-use self::counters::Counters;
 pub use self::forfeit::Forfeit;
-pub use self::growth::Growth;
-pub use self::held_names::HeldName;
-pub use self::loans::{ANY_WRITER, Loans};
-pub use self::notices::Notices;
-pub use self::own_kernel::OwnKernel;
-pub use self::owners::Owners;
-pub use self::passing::Origin;
 use self::pending::PendingRecalls;
-pub use self::programs::{Programs, Using};
-pub use self::promises::{
-    BusyPages, Cached, OuterCache, PageUse, Promises, Revocation, Side, Spared, Uncopied,
-};
-pub use self::sizes::Sizes;
-pub use self::tails::Tails;
-pub use self::untold::{Onlookers, Untold};
-pub use self::watchers::Watchers;
-use self::wishes::Wishes;
+pub use self::transient::Origin;
+use self::widen::Wishes;
+use crate::prefetch::name_sequence::Counters;
 use crate::state::State;
 
 /// An operation that has had to wait.
@@ -104,10 +75,10 @@ pub struct Locks {
     /// Of those that pin anything.
     pins: BTreeMap<OpId, Pins>,
     last_op: u64,
-    recalls: PendingRecalls,
+    pub(crate) recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
-    streaks: streaks::Streaks,
+    streaks: busy_dirs::Streaks,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
     /// Where the search for idle locks goes on, and how many locks were held when it last stopped.

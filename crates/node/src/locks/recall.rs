@@ -20,7 +20,7 @@ use tracing::debug;
 
 use super::Locks;
 use super::pending::{RecallId, forbids};
-use crate::rings::Shut;
+use crate::bypass::Shut;
 use crate::state::State;
 
 impl Locks {
@@ -146,7 +146,7 @@ impl State {
     }
 
     /// Those of `ranges` that we can give up unasked.
-    pub(super) fn unused(&self, ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+    pub(crate) fn unused(&self, ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
         let used =
             LazyCell::new(|| RangeSet::from_iter(self.ranges_in_use().filter(|keys| !keys.is_empty())));
         let is_unused = |keys: &KeyRange| {

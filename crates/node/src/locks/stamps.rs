@@ -17,9 +17,9 @@ use shoal_format::wire::{Reply, Ticket, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use super::{Lock, Locks};
-use crate::fs::File;
-use crate::link::Answer;
-use crate::rings::Shut;
+use crate::bypass::Shut;
+use crate::ops::File;
+use crate::session::link::Answer;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Txn};
 use crate::{Attr, Node, Result};
@@ -86,7 +86,7 @@ impl State {
         self.tell_stamp(place, ticket);
     }
 
-    pub(super) fn end_watches(&mut self, keys: &KeyRange) {
+    pub(crate) fn end_watches(&mut self, keys: &KeyRange) {
         let has_body = |dir: &Ino, _: &mut Watch| range::overlap(keys, &range::body(*dir));
         self.link.lock_servers.watches.extract_if(keys.start.ino..=keys.end.ino, has_body).for_each(drop);
     }

@@ -10,7 +10,7 @@ use shoal_format::{Ino, Kind};
 use super::Liability;
 use super::relabel::Depth;
 use crate::Error;
-use crate::fs::File;
+use crate::ops::File;
 use crate::txn::{Step, Txn};
 
 /// Each link's directory must be locked. So of a file with more, the rest are read only if its label may have lost its

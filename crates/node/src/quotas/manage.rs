@@ -10,7 +10,7 @@ use shoal_format::totals::{Amount, Request};
 
 use super::Liability;
 use super::relabel::Depth;
-use crate::fs::{ACCESS_ACL, File};
+use crate::ops::{ACCESS_ACL, File};
 use crate::state::Core;
 use crate::txn::Effect;
 use crate::{Caller, Error, Node, Result, Usage};

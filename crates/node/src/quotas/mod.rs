@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::manage::ListedQuota;
 pub use self::relabel::Relabeller;
-use crate::rings::{MOST_ADDED, Shut};
+use crate::bypass::{MOST_ADDED, Shut};
 use crate::state::State;
 use crate::txn::{Miss, Step, Txn};
 

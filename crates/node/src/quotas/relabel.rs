@@ -17,7 +17,7 @@ use shoal_format::{Ino, Key, Kind};
 use tracing::warn;
 
 use super::Liability;
-use crate::fs::File;
+use crate::ops::File;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Step, Txn, Urgency};
 use crate::{Error, Result};

@@ -20,8 +20,8 @@ use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr, Timestamp};
 
 use super::survey::{Survey, is_roots_alone};
 use super::{Fate, Finding};
-use crate::fs::{DEFAULT_ACL, File, vacancy};
 use crate::items::Value;
+use crate::ops::{DEFAULT_ACL, File, vacancy};
 use crate::quotas::Liability;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, New, Node, Result};

@@ -16,6 +16,7 @@ mod claim;
 mod fix;
 mod report;
 mod survey;
+pub mod unreachable;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! They are given, or they come from a *scan*: a pass through the inodes of the main tree, its middle level and the
 //! runs, each by itself. A file is a candidate if any of its versions there may match. That needs no merging, since
-//! the [sifter](super::sifter) tries each candidate again as it really is.
+//! the [sifter](super::resolve) tries each candidate again as it really is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -14,8 +14,8 @@ use shoal_format::key::range;
 use shoal_format::{Filter, Ino, Ptr};
 use shoal_tree::{Layers, visit_inodes};
 
+use super::index_view::Snapshots;
 use super::metered::Metered;
-use super::snapshot::Snapshots;
 use crate::{Error, Result};
 
 /// The most inode numbers that one step of a scan covers.

@@ -20,9 +20,9 @@ use shoal_format::wire::Sought;
 use shoal_format::{Filter, Ino, Malformed, Ptr, Tag, postings, tag};
 use shoal_tags::Terms;
 
+use super::index_view::Snapshots;
 use super::metered::Metered;
-use super::sifter::Sifter;
-use super::snapshot::Snapshots;
+use super::resolve::Sifter;
 use super::{Query, Search, tally};
 use crate::{Caller, Error, Node, Result};
 

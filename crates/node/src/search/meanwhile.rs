@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use shoal_format::{CommitNo, Ino};
 
-use crate::changes::Changes;
+use crate::items::changes::Changes;
 
 /// An answer that more than these have overtaken is of no use.
 const MAX_INODES: usize = 4096;

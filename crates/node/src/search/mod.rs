@@ -10,7 +10,6 @@
 //! A caller decides how much work a search is. So none of that is done under the node's mutex, and all in the caller's task
 //! but for an exact search's first hits.
 
-mod audience;
 mod barrier;
 mod candidates;
 mod connections;
@@ -19,7 +18,7 @@ mod covered;
 mod explain;
 mod found;
 mod gaps;
-mod given;
+mod index_view;
 mod meanwhile;
 mod metered;
 mod once;
@@ -28,10 +27,11 @@ mod own;
 mod paths;
 pub mod places;
 mod plan;
-mod sifter;
-mod snapshot;
+mod resolve;
+mod seen_paths;
 mod subtree;
 mod tally;
+mod visibility;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -51,7 +51,7 @@ pub use self::counts::{Count, Counts};
 pub use self::covered::{Astray, Cover, Covered, Witness};
 pub use self::explain::{EXPLAINING, Explainer};
 pub use self::found::Found;
-use self::given::Given;
+use self::index_view::Snapshots;
 pub use self::meanwhile::Activity;
 use self::metered::Metered;
 pub use self::once::{Batches, Once, Pass};
@@ -59,8 +59,8 @@ pub use self::order::{Bearing, Visible};
 use self::own::Overlay;
 pub use self::paths::Facts;
 use self::plan::Plan;
-use self::sifter::{HeadStart, Sifter};
-use self::snapshot::Snapshots;
+use self::resolve::{HeadStart, Sifter};
+use self::seen_paths::Given;
 use self::subtree::Waste;
 use crate::{Caller, Error, Node, Result};
 

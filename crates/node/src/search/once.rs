@@ -13,7 +13,7 @@ use std::io;
 
 use shoal_format::Ino;
 
-use super::given::Given;
+use super::seen_paths::Given;
 use super::{Hit, Query};
 use crate::Error;
 

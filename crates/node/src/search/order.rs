@@ -17,9 +17,9 @@ use shoal_format::key::range;
 use shoal_format::{Ino, Key, Kind};
 use smallvec::{SmallVec, smallvec};
 
-use super::audience::Audience;
-use crate::changes::Changes;
-use crate::fs::ACCESS_ACL;
+use super::visibility::Audience;
+use crate::items::changes::Changes;
+use crate::ops::ACCESS_ACL;
 use crate::state::State;
 use crate::txn::Step;
 use crate::{Node, Result};

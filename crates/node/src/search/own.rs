@@ -12,9 +12,9 @@ use shoal_format::{Incarnation, Ino, Key, Tag};
 use super::meanwhile::Meanwhile;
 use super::metered::Metered;
 use super::paths::{Inodes, Known};
-use super::sifter::Sifter;
+use super::resolve::Sifter;
 use crate::Result;
-use crate::changes::{Changed, Changes};
+use crate::items::changes::{Changed, Changes};
 use crate::state::State;
 
 /// The most of our changes that are copied under the node's mutex. More are committed instead.

@@ -16,7 +16,7 @@ use shoal_format::lock::Intent;
 use shoal_format::{Incarnation, Ino, Key, KeyRange};
 
 use super::order::{Bearing, MOST_CLIMBED};
-use crate::fs::{ACCESS_ACL, File};
+use crate::ops::{ACCESS_ACL, File};
 use crate::state::{Core, State};
 use crate::txn::{Effect, Txn, Urgency};
 

@@ -21,8 +21,8 @@ use shoal_format::wire::Sources;
 use shoal_format::{Filter, Ino, Settings, Tag};
 use shoal_tags::is_wide;
 
+use super::index_view::Snapshots;
 use super::metered::Metered;
-use super::snapshot::Snapshots;
 use crate::Result;
 
 /// After trying a condition on more changes than this, other tasks get a turn.

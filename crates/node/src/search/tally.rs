@@ -6,8 +6,8 @@ use shoal_format::filter::{Cell, Column, Condition};
 use shoal_format::{Filter, Ino, Tag};
 
 use super::candidates::Candidates;
+use super::index_view::Snapshots;
 use super::metered::Metered;
-use super::snapshot::Snapshots;
 use super::{Count, Query, Search, subtree};
 use crate::{Caller, Result};
 

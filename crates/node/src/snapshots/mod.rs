@@ -26,7 +26,7 @@ pub use self::feed::{ChangeKind, ChangeQuery, Changed, Until};
 pub use self::masks::{Confines, Doubt, Hidden, Mask};
 pub use self::temporary::Temporary;
 pub use self::view::Image;
-use crate::rings::Shut;
+use crate::bypass::Shut;
 use crate::state::{Core, Ending, State};
 use crate::{Error, Node, Result};
 

@@ -20,7 +20,7 @@ use rangemap::RangeSet;
 use shoal_format::limits::SECTOR;
 use shoal_format::{Ino, SnapshotId};
 
-use crate::locks::PageUse;
+use crate::kernel_cache::PageUse;
 use crate::state::State;
 use crate::txn::{Effect, Step};
 

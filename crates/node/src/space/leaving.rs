@@ -7,7 +7,7 @@ use shoal_format::{DiskAddr, Extent, ExtentSet};
 use super::Wish;
 use super::fit::Fit;
 use super::lent::is_about_space;
-use crate::rings::Shut;
+use crate::bypass::Shut;
 use crate::state::State;
 use crate::txn::Effect;
 

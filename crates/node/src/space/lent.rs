@@ -5,7 +5,7 @@
 use shoal_env::Mark;
 use shoal_format::wire::Call;
 
-use crate::rings::Shut;
+use crate::bypass::Shut;
 use crate::state::State;
 use crate::txn::Effect;
 

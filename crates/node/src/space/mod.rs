@@ -24,7 +24,7 @@ use shoal_format::{Extent, ExtentSet, Settings};
 use self::credit::Credit;
 use self::fit::{Fit, for_crumbs};
 use self::holes::Holes;
-use crate::changes::Changes;
+use crate::items::changes::Changes;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Miss, Step};
 use crate::{Error, Result};
@@ -157,7 +157,7 @@ impl State {
         Ok(())
     }
 
-    fn ask_for_space(&mut self, wish: Wish, is_last_hope: bool) -> crate::link::Answer {
+    fn ask_for_space(&mut self, wish: Wish, is_last_hope: bool) -> crate::session::link::Answer {
         // Grants double, so that a thousand nodes which write little don't hold gigabytes. One that
         // writes much gets enough to fill the next commit while this one is written.
         let bytes = self

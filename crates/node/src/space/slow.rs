@@ -1,4 +1,4 @@
-//! Log space for [hedged commits](crate::hedge): we keep some on two disks, and give back what is on a slow one.
+//! Log space for [hedged commits](crate::commit::hedge): we keep some on two disks, and give back what is on a slow one.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use shoal_format::{Extent, ExtentSet};
 use super::Wish;
 use super::fit::Fit;
 use super::lent::is_about_space;
-use crate::changes::Changes;
+use crate::items::changes::Changes;
 use crate::state::State;
 
 /// With so many whole grants at hand, we ask for no more, wherever they lie.

@@ -7,10 +7,11 @@ use shoal_format::{Extent, Ino, Kind, Timestamp};
 
 use super::op::Op;
 use super::{Effect, Miss, Step, Stop, Txn};
-use crate::pacing::FREED_COST;
+use crate::Error;
+use crate::commit::pacing::FREED_COST;
+use crate::items::changes;
 use crate::search::Bearing;
 use crate::state::{Core, State};
-use crate::{Error, changes};
 
 impl<'a> Txn<'a> {
     pub(super) fn new(state: &'a mut State, op: &'a Op<'a>) -> Self {

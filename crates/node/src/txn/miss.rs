@@ -12,7 +12,7 @@ use shoal_format::{Ino, KeyRange};
 use shoal_tree::Reach;
 
 use crate::Error;
-use crate::locks::Untold;
+use crate::kernel_cache::size::unannounced::Untold;
 use crate::meters::Cause;
 use crate::space::Shortfall;
 use crate::state::State;

@@ -31,7 +31,9 @@ pub use self::miss::{Miss, Step, Stop};
 use self::op::Op;
 pub use self::unmade::while_unmade;
 use crate::items::{Unknown, Value};
-use crate::locks::{PageUse, Pins, Untold};
+use crate::kernel_cache::PageUse;
+use crate::kernel_cache::size::unannounced::Untold;
+use crate::locks::Pins;
 use crate::state::State;
 
 /// What an operation does to the volume, which decides what may hold it back.
@@ -81,9 +83,9 @@ pub struct Txn<'a> {
     pub former_dirs: Vec<Option<Vec<Ino>>>,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
     passes_recall: Option<Ino>,
-    /// See [`crate::changes::Changes::reshapes`].
+    /// See [`crate::items::changes::Changes::reshapes`].
     pub reshapes: bool,
-    /// An inode whose times the kernel will mark as stale, and the thread that asks it to (`locks/loans.rs`).
+    /// An inode whose times the kernel will mark as stale, and the thread that asks it to (`kernel_cache/attr_timeouts.rs`).
     pub touched_by: Option<(Ino, u32)>,
     /// It only changes where a file's data is (`chores.rs`).
     pub can_be_undone: bool,
@@ -115,7 +117,7 @@ impl Txn<'_> {
         }
     }
 
-    /// Makes sure that this file's size may be shown (`locks/untold.rs`). A truncation needn't: the kernel has finished
+    /// Makes sure that this file's size may be shown (`kernel_cache/size/unannounced.rs`). A truncation needn't: the kernel has finished
     /// its earlier writes, and telling it may wait for pages, which wait for the truncation.
     pub fn show_size(&mut self, ino: Ino) -> Step<()> {
         self.wait_for(ino, if self.fills_pages { Untold::Elsewhere(ino) } else { Untold::Anywhere(ino) })

@@ -5,7 +5,7 @@
 //! those for a lease at most: the lock may be kept for a follower that needs one of them to reach its own mount.
 //! Waiting for space or the
 //! backlog, it pins none, so giving up a lock never waits for those. The exception is a file with dirty
-//! pages, whose write-backs need space (`locks/promises/pages.rs`).
+//! pages, whose write-backs need space (`kernel_cache/pages.rs`).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,11 +23,12 @@ use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
 use shoal_tree::Reach;
 
 use super::{Effect, Miss, Step, Stop, Txn, Urgency};
-use crate::fill::Fill;
-use crate::link::Answer;
-use crate::locks::{OpId, Pins, Untold};
+use crate::bypass::Shut;
+use crate::items::fill::Fill;
+use crate::kernel_cache::size::unannounced::Untold;
+use crate::locks::{OpId, Pins};
 use crate::meters::Cause;
-use crate::rings::Shut;
+use crate::session::link::Answer;
 use crate::space::Shortfall;
 use crate::state::{Core, State};
 use crate::{Error, Result};

@@ -2,7 +2,7 @@
 //!
 //! A writer that lives sends them again. One that doesn't come back can't, though its commit may be in, and nobody knows which
 //! files it made longer. So before such a node is fenced, every follower takes in the committed sizes of all that it follows
-//! (`node/locks/retold.rs`). Until then the writer's locks stay, so no call shows an end that a later one could miss.
+//! (`node/kernel_cache/size/after_failover.rs`). Until then the writer's locks stay, so no call shows an end that a later one could miss.
 
 use std::sync::Arc;
 

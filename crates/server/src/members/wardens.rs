@@ -15,7 +15,7 @@
 //! so we don't dial a warden that has taken its leave. A firewall may keep us from that port, so each warden also dials the standbys
 //! in advance, and the one that takes over has its connection already (`warden_lines`).
 //!
-//! One that is killed has dropped nothing. Its port stays open while its node lives, and then until the sentinel has done the work (`fuse/port.rs`).
+//! One that is killed has dropped nothing. Its port stays open while its node lives, and then until the sentinel has done the work (`fuse/warden/port.rs`).
 //! In case a firewall keeps us from there, such a node also lingers while its own connection is acknowledged, and for half a lease more.
 
 use std::collections::btree_map::Entry;

@@ -1,4 +1,4 @@
-//! Late bytes must not undo a write of another node's that began after they had landed (`node/locks/watchers.rs`).
+//! Late bytes must not undo a write of another node's that began after they had landed (`node/kernel_cache/direct_reads.rs`).
 
 use std::ops::Range;
 use std::sync::Arc;

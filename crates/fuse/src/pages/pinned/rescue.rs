@@ -23,7 +23,7 @@ use shoal_env::{Instant, RealHost};
 use super::line::{receive, receive_files, send, send_files};
 use super::references::{Page, References, absent, runs};
 use super::testing::{MOST_TESTERS, TEST_PATIENCE};
-use crate::last_requests::is_readable;
+use crate::warden::fail_requests::is_readable;
 
 /// How many sweeps have begun, and how many have ended, in memory that both processes share.
 struct Sweeps(MmapRaw);

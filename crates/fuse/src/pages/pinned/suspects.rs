@@ -367,9 +367,9 @@ impl Suspects {
 mod tests {
     use std::os::fd::AsFd;
 
-    use super::super::references::tests::{numbered, put};
-    use super::super::rescue::{Notices, Rescuer};
     use super::*;
+    use crate::pages::pinned::references::tests::{numbered, put};
+    use crate::pages::pinned::rescue::{Notices, Rescuer};
 
     /// All three pages have been written back.
     fn written() -> (Suspects, Arc<std::fs::File>) {

@@ -139,7 +139,7 @@ impl Tester {
 
 /// The tester's whole life. The process that calls this, which must have one thread, returns at once.
 pub fn run() -> io::Result<()> {
-    if crate::peeker::detach()? {
+    if crate::caller::peeker::detach()? {
         return Ok(());
     }
     let mut line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);

@@ -16,9 +16,9 @@ use super::references::References;
 use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
 use super::{Notices, Pins, Stowed};
-use crate::last_requests::is_readable;
 use crate::pages::faults::{EVERYTHING, write_back};
 use crate::warden::Lease;
+use crate::warden::fail_requests::is_readable;
 
 pub const MOST_TESTERS: usize = 8;
 /// A test waits for pages that are locked or being written back. After this it counts as refused.

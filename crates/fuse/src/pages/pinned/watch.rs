@@ -158,8 +158,8 @@ impl Late {
 
 #[cfg(test)]
 mod tests {
-    use super::super::references::tests::{numbered, put};
     use super::*;
+    use crate::pages::pinned::references::tests::{numbered, put};
 
     #[test]
     fn late_bytes_are_merged_once_and_undo_no_store() {
@@ -180,8 +180,8 @@ mod tests {
 
     #[test]
     fn its_end_keeps_late_bytes_and_is_a_loss_only_if_a_page_may_be_held() {
-        let frees = super::super::frees::Frees::default();
-        assert_eq!([frees.can_count(), super::super::check_counter().is_ok()], [crate::is_root(); 2]);
+        let frees = crate::pages::pinned::frees::Frees::default();
+        assert_eq!([frees.can_count(), crate::pages::pinned::check_counter().is_ok()], [crate::is_root(); 2]);
         for (is_pinned, may_count) in [(false, true), (true, true), (false, false)] {
             let (file, bases) = (numbered(2), BTreeMap::from([(1, vec![1; page_size() as usize].into())]));
             let take = || References::take(&file, [1]).unwrap();

@@ -25,8 +25,8 @@ use smallvec::SmallVec;
 pub use self::trial::Facts;
 use super::found::{Found, PathId};
 use super::metered::Metered;
-use super::sifter::Sifter;
-use crate::fs::ACCESS_ACL;
+use super::resolve::Sifter;
+use crate::ops::ACCESS_ACL;
 use crate::{Caller, Error, Result};
 
 /// The most inodes that a batch keeps. With the longest names, they take 12 MiB.

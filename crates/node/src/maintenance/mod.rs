@@ -1,0 +1,6 @@
+//! Work that no program waits for.
+
+pub mod damaged_data;
+pub mod evacuate;
+pub mod long_items;
+pub mod orphans;
