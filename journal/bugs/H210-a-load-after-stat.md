@@ -1,6 +1,6 @@
 # H210 again: a load was refused after `stat` had returned
 
-**How we knew.** `clean-page-beside-a-stuck-clearing` failed once in a full run. Its first load had got `SIGBUS`, which [H210](../bug-H210-fault-beside-an-overdue-look.md) allows. But so did a later one, after a `stat`.
+**How we knew.** `clean-page-beside-a-stuck-clearing` failed once in a full run. Its first load had got `SIGBUS`, which [H210](H210-fault-beside-an-overdue-look.md) allows. But so did a later one, after a `stat`.
 
 **Cause.** We had written that once a read is failed, "the look gets the page, and the same call then works". That holds only after the look has had a processor.
 If the next fault comes first, the look sleeps at that page again, and the read fails again. Without root it also fails if the look has cleared the page and only comes back to drop it.

@@ -2,7 +2,7 @@
 
 **How it showed.** The trial `python-exits-as-searches-end` failed once, with `SIGABRT` and no message.
 
-**Cause.** Before 3.14, an exiting interpreter ends a daemon thread that wants the GIL with `pthread_exit`. The backtraces showed that beneath `PyOS_FSPath`: PyO3 was converting a `Path` argument, whose `__fspath__` is Python code. The C library aborted when it couldn't unwind our frames. [The first fix](../bug-H255-python-crashes-at-exit.md) guarded only three calls of our own.
+**Cause.** Before 3.14, an exiting interpreter ends a daemon thread that wants the GIL with `pthread_exit`. The backtraces showed that beneath `PyOS_FSPath`: PyO3 was converting a `Path` argument, whose `__fspath__` is Python code. The C library aborted when it couldn't unwind our frames. [The first fix](H255-python-crashes-at-exit.md) guarded only three calls of our own.
 
 **Options.** Passing a string mends one call, but mappings, imports and garbage collection run Python code too. A guard inside each of our functions comes too late, since PyO3 converts the arguments first.
 

@@ -8,6 +8,6 @@
 
 **Tests.** `mount-on-one-core-spins`.
 
-**Cost.** On a crowded machine, replies and first hits wait for a processor again, and a nice value counts only within a control group. [Entry 30](../30-the-first-bottlenecks.md) and [the decision on first hits](../decisions/first-hits-at-real-time-priority.md) have what the priority had gained. But [the main job got no slower](../measurements/what-the-fixes-of-0.3.0-cost.md).
+**Cost.** On a crowded machine, replies and first hits wait for a processor again, and a nice value counts only within a control group. [Entry 30](../decisions/030-the-first-bottlenecks.md) and [the decision on first hits](../decisions/first-hits-at-real-time-priority.md) have what the priority had gained. But [the main job got no slower](../measurements/what-the-fixes-of-0.3.0-cost.md).
 
 **Wrong guesses.** Giving all of the warden's threads one real-time priority would also end the spin, but anybody can keep its port's threads busy.

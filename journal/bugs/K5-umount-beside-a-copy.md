@@ -1,6 +1,6 @@
 # K5: `umount` of a mount that has a copy returned without saving (partly open)
 
-**How it showed.** It was among [the kernel's own](../bug-K-the-kernels-own.md). With a bind mount left, `umount` returned, the node was killed, and the last second's files were gone.
+**How it showed.** It was among [the kernel's own](K-the-kernels-own.md). With a bind mount left, `umount` returned, the node was killed, and the last second's files were gone.
 An independent test of the first fix lost files beside an overlay too, and those of `shoal run` after the copy had been noticed.
 
 **Cause.** Linux syncs only when a file system's last mount goes, and sends no request for the others.

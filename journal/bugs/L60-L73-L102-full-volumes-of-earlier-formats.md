@@ -1,7 +1,7 @@
 # L60, L73, L102 and L222: full volumes that couldn't be emptied
 
-**The problem.** Format 7 let a volume fill past the reserve that deleting needs. [L60](../bug-L60-long-attributes-stop-merging.md), [L73](../bug-L73-held-backlog-of-format-7.md) and
-[L102](../bug-L102-shared-prefixes-of-format-7.md) each added rules to dig such a volume out, and each rule was followed by a volume that it didn't free. None of it was a proof.
+**The problem.** Format 7 let a volume fill past the reserve that deleting needs. [L60](L60-long-attributes-stop-merging.md), [L73](L73-held-backlog-of-format-7.md) and
+[L102](L102-shared-prefixes-of-format-7.md) each added rules to dig such a volume out, and each rule was followed by a volume that it didn't free. None of it was a proof.
 
 **The rule now.** An old volume is changed only if it is in a state that today's budget could have led to. Otherwise it is read-only, with merging and compaction held, until a disk is added.
 The test is that of deleting's own share: what is free must exceed what is owed by half the reserve. These are volumes of 64 MiB (96 for `long-attributes`), whose reserve is 8,192; all in KiB:

@@ -1,7 +1,7 @@
 # N1: fsynced files landed beneath a mount that was restarted
 
 **How it showed.** A node got SIGTERM, as in a rolling restart, while a job saved files by their whole paths. The node unmounted, the job's `mkdir -p`, writes and
-syncs succeeded on the local disk, and the next mount hid them. [L8](../bug-L08-bare-directory.md) had closed this only for a node that dies.
+syncs succeeded on the local disk, and the next mount hid them. [L8](L08-bare-directory.md) had closed this only for a node that dies.
 
 ## Every way to the bare directory
 

@@ -1,7 +1,7 @@
 # N11 and N17: a leader that serves nobody, and a server that is ready too soon
 
 Both trials (`leader-whose-log-blocks`, `server-is-ready-too-soon`) fail on `96f414a`, and passed already once
-[H253](../bug-H253-log-that-stalls.md) and [W250](../bug-W250-ready-too-soon.md) had landed. The first now takes four of the cores that it is given, and not cores 0 to 3.
+[H253](H253-log-that-stalls.md) and [W250](W250-ready-too-soon.md) had landed. The first now takes four of the cores that it is given, and not cores 0 to 3.
 
 **What was left of N11.** The log was one way for a thread to stand still beside a beating heart. A pid file on a hung disk or a deadlock is another.
 A leader steps aside when most nodes are silent, but the task that sees that runs on the locks' thread, and a new connection needs the main thread.

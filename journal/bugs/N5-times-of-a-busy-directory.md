@@ -1,7 +1,7 @@
 # N5: a busy directory's times changed when it didn't
 
 **How it showed.** `tar` said "file changed as we read it" of a directory whose writers had ended and synced. While a directory was busy, and for a second or nine afterwards, `stat` gave its times as
-"now" and its link count as 1 ([entry 5](../05-busy-directories.md)). So they differed between calls and between nodes, and later stepped back.
+"now" and its link count as 1 ([entry 5](../decisions/005-busy-directories.md)). So they differed between calls and between nodes, and later stepped back.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # W23: the last cases were our own time limits
 
-[The first entry](../bug-W23-silent-node-keeps-pages.md) left five trials failing, and three cases known from reading. In all but two, we knew that a kernel might still be stale, and went on because a timer had run out.
+[The first entry](W23-silent-node-keeps-pages.md) left five trials failing, and three cases known from reading. In all but two, we knew that a kernel might still be stale, and went on because a timer had run out.
 Each timer was there to end a hang. So each needed another way to end that hang.
 
 | Case | The timer | Now |

@@ -8,7 +8,7 @@ from `splice` and `sendfile`, both beside truncations and where nothing truncate
 A build logged every read of pages that it failed. 48 programs spliced the ends of 24 logs that another node appended to, and their node was paused 16 times for over a lease.
 There were four short counts. Each ended exactly at a page whose read `read_uncleared` had failed. The next call gave the rest in three cases, and `EAGAIN` in one. None gave 0.
 
-So W600 is [H210](../bug-H210-fault-beside-an-overdue-look.md)'s error, hidden by the kernel: `filemap_splice_read` gives the count of what it has moved, if there is any, and drops the error.
+So W600 is [H210](H210-fault-beside-an-overdue-look.md)'s error, hidden by the kernel: `filemap_splice_read` gives the count of what it has moved, if there is any, and drops the error.
 **That is a short count, as a signal or a full pipe gives, and no false end.** And H210 needs no truncation, since a file's size also falls from 2⁶² after every lapse of the lease. It takes two pauses in a row.
 
 The first guess was that a short read beyond the end had lowered the size to a page's boundary (`fuse_short_read`). It hadn't: the kernel's size was 2⁶² or the true one each time.

@@ -5,7 +5,7 @@
 Three fixes of correctness had put requests back under `shoal run`. A placeholder took two. Each change walked through `/proc` to see whether its mount was writable.
 And with no timeouts on names, each call by path had the kernel walk it up to three times, at two requests a step. Six directories deep, `tar` took 1,100 to 5,400 µs for a file.
 
-**The roofline.** A file needs no request. What is left is some 50 cheap system calls and the node's own work, each [about 20 µs](../126-where-a-rings-time-goes.md), on two cores.
+**The roofline.** A file needs no request. What is left is some 50 cheap system calls and the node's own work, each [about 20 µs](126-where-a-rings-time-goes.md), on two cores.
 
 ## What we changed
 

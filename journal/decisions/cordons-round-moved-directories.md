@@ -1,8 +1,8 @@
 # Keeping paths out while a directory is moved
 
 **The problem.** A node heard of another's rename of a directory only once it was made. Until its kernel had followed, a lookup of the old name had no right answer.
-"Gone" made the kernel drop the directory, so that `getcwd` failed ([W142](../bug-W142-moved-directory-seems-removed.md)) and the mounts beneath it vanished ([F112](../bugs/F112-mount-beneath-a-renamed-directory.md)). "Still there" was stale (F133).
-And any path could show the change while another node's `getcwd` lagged ([W25](../bug-W25-getcwd-out-of-step.md)).
+"Gone" made the kernel drop the directory, so that `getcwd` failed ([W142](../bugs/W142-moved-directory-seems-removed.md)) and the mounts beneath it vanished ([F112](../bugs/F112-mount-beneath-a-renamed-directory.md)). "Still there" was stale (F133).
+And any path could show the change while another node's `getcwd` lagged ([W25](../bugs/W25-getcwd-out-of-step.md)).
 
 | Option | Outcome |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-The main job by mount fell to [0.69](../cost-of-0.2.0.md) with the hidden mount. `bench/count-requests.py` counts the kernel's requests on both mounts, by a tracepoint. Of the 16 for a tagged file,
+The main job by mount fell to [0.69](../measurements/cost-of-0.2.0.md) with the hidden mount. `bench/count-requests.py` counts the kernel's requests on both mounts, by a tracepoint. Of the 16 for a tagged file,
 two were the twin's `OPEN` and `RELEASE`, and those wake a second thread. A file that is open only for writing can't be mapped, so it has no use for a twin.
 
 The catch: the kernel fails a plain open with `EIO` if it *finishes* it while the inode has one that is passed through. The other order is allowed. So a later opener needs proof that the creator is through.

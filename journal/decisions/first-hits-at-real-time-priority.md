@@ -4,7 +4,7 @@
 
 With 240 library nodes on 32 cores, search p99 was 300 to 380 ms unpaced, and 110 to 160 ms at 400,000 files a second. The limit is 100.
 
-A search is six round trips, and [takes about 3 ms](../91-standbys-answer-searches.md) on loopback when cores are free. The rest is waiting. Servers, stores and the nodes' prompt threads
+A search is six round trips, and [takes about 3 ms](091-standbys-answer-searches.md) on loopback when cores are free. The rest is waiting. Servers, stores and the nodes' prompt threads
 have real-time priority. By reading, two waits were left, and the measurements below bear both out:
 
 - **The search ran on its caller's thread.** After each round trip that queued for a processor, behind 15 writers for each core.
@@ -16,7 +16,7 @@ have real-time priority. By reading, two waits were left, and the measurements b
 The caller is woken once, and takes the mutex never. A search therefore notes its node's own changes at its first step, which can only add to what it sees.
 
 **That thread's priority is rationed** (`env/ration.rs`): real-time for a tenth of the time, with 30 ms to save up, and ordinary beyond that. It is below the thread that renews the lease.
-So [S10](../bug-S10-searches-on-the-leases-thread.md) stays mended even if we have misjudged which searches are cheap. The ration is settled after each poll, so one long poll overdraws it, and is paid for afterwards.
+So [S10](../bugs/S10-searches-on-the-leases-thread.md) stays mended even if we have misjudged which searches are cheap. The ration is settled after each poll, so one long poll overdraws it, and is paid for afterwards.
 
 **The holder of the node's mutex inherits a waiter's priority** (`env/inheriting.rs`). The kernel's inheriting mutex is handed over strictly in turn, which by reasoning would have two busy writers sleep at every use.
 So ordinary threads pass a plain mutex first.

@@ -9,7 +9,7 @@ Scientists keep tags in spreadsheets. A shell loop over one is slow, and stores 
 **Two passes over one read.** The first parses each batch, writes it to a temporary file, and hands it to the mount with no tags. That follows every path and checks every permission, by the very code that later sets them.
 The second reads the batches back. Reading the manifest twice would have needed no file, but a pipe can't be read twice, and a spreadsheet may be saved again in between.
 
-**The bulk retag of [124](../124-tags-in-bulk.md) now takes a change for each path.** Its rule holds: the mount only ever says yes, and the rest gets system calls. Those go through `openat2` with `RESOLVE_BENEATH`, so no row leads out of the directory.
+**The bulk retag of [124](124-tags-in-bulk.md) now takes a change for each path.** Its rule holds: the mount only ever says yes, and the rest gets system calls. Those go through `openat2` with `RESOLVE_BENEATH`, so no row leads out of the directory.
 A batch is sorted by path, and rows with one path are joined, since threads apply a batch in no order. Two hard links of one file in one batch are applied in either order.
 
 **What the `csv` crate leaves to its caller.** It has no bound on a record, and takes a quote that is never closed for a last, long cell. So its source gives a line at a time and counts, and a marker follows the manifest.

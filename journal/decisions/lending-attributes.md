@@ -13,7 +13,7 @@ A look at the caller remains for an append whose kernel is behind, `ftruncate` t
 
 ## Attributes
 
-A timeout starts when the thread that asked next runs ([W7](../bug-W07-no-timeouts.md)). If node, warden and sentinel have all stopped by then, nobody can void it.
+A timeout starts when the thread that asked next runs ([W7](../bugs/W07-no-timeouts.md)). If node, warden and sentinel have all stopped by then, nobody can void it.
 
 | Option | Outcome |
 |---|---|

@@ -7,7 +7,7 @@ On [separate machines](../measurements/separate-machines.md) plain mounts make 2
 
 ## Lingering
 
-An own file's 0.8 ms is 73 µs a request, which is what [a daemon that sleeps](lone-callers-core.md) takes. One that spins takes 23. So we suspected that mounts hardly [lingered](../39-a-lone-caller.md):
+An own file's 0.8 ms is 73 µs a request, which is what [a daemon that sleeps](lone-callers-core.md) takes. One that spins takes 23. So we suspected that mounts hardly [lingered](039-a-lone-caller.md):
 one look at a crowded machine stopped that for 250 ms, and lingering threads count towards the crowd themselves.
 
 `615364c7` has each way, and `SHOAL_LINGER` chooses. Files a second of the main job, for 3 s on 32 idle cores, by turns, with one release build without link-time optimisation. No answer was wrong.
@@ -27,7 +27,7 @@ The chosen way wasn't timed with 100 or 240 mounts, where we expect no gain, nor
 
 It costs more spinning on a machine that is half idle.
 
-**Moving the mount's thread to its caller's core** wasn't built a third time. It [did nothing for two writers](../39-a-lone-caller.md), which the main job has, and [needs a priority that can be starved](lone-callers-core.md).
+**Moving the mount's thread to its caller's core** wasn't built a third time. It [did nothing for two writers](039-a-lone-caller.md), which the main job has, and [needs a priority that can be starved](lone-callers-core.md).
 
 ## A shared file
 

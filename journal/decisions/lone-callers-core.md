@@ -4,7 +4,7 @@
 
 ## The problem
 
-A lone caller and the thread that answers it sleep on different cores, so each request wakes two. [Lingering](../39-a-lone-caller.md) spares one of them.
+A lone caller and the thread that answers it sleep on different cores, so each request wakes two. [Lingering](039-a-lone-caller.md) spares one of them.
 
 ## The floor
 

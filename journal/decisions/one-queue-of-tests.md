@@ -44,7 +44,7 @@ No test's limits, timing or workload changed here, and none was removed. Tests t
 | Which | What changed |
 |---|---|
 | All Rust tests | Each is a process, in namespaces of its own, with no network beyond loopback. A hang ends after 900 s |
-| e2e tests of faults | Their ext4 is now theirs alone. It is the same kind as before, whose flush was measured against an idle disk's in [T306](../bug-T306-trials-on-a-slow-disk.md). The other e2e tests have a `/dev/shm` each |
+| e2e tests of faults | Their ext4 is now theirs alone. It is the same kind as before, whose flush was measured against an idle disk's in [T306](../bugs/T306-trials-on-a-slow-disk.md). The other e2e tests have a `/dev/shm` each |
 | Tests of Ceph | A new Ceph for each test, not for each program. That costs about 18 s each, and they no longer take turns |
 | Property tests | They drew a new seed in each run. Now it is 1, and new in the soak. `SHOAL_SEED` is set likewise |
 | Trials | They run on the tests' build, with assertions, and in the soak on the release build. The tests' build unwinds, where a panic would end one task and go unseen, so `shoal` now aborts at a panic in every build |

@@ -98,7 +98,7 @@ The others were kept by reasoning alone. They can go once `sendfile` passes the 
   asynchronous read lost a page. Each such call now holds off tests, and keeps the twin from going to another file.
 - **A user's warden closed the placeholder for the hidden connection,** so the last warden found a descriptor missing and did nothing. Only `killed-users-node-and-warden` showed it.
 - **Trials can go on passing and test nothing.** Those of clearings held a call up by 200,000 mappings, which now go to the twin, and checked by `read`, which passes the cache by. They now check loads and `sendfile`, and
-  `clean-page-beside-a-{slow,stuck}-clearing` also run on root's mounts with passthrough refused, as before Linux 6.9. That showed [H210](../bug-H210-fault-beside-an-overdue-look.md) to be open still for the visible file's pages.
+  `clean-page-beside-a-{slow,stuck}-clearing` also run on root's mounts with passthrough refused, as before Linux 6.9. That showed [H210](../bugs/H210-fault-beside-an-overdue-look.md) to be open still for the visible file's pages.
 - Two tests stalled a drop by a truncation, during which the kernel sent no write-backs. A twin is never truncated, so they had to find other ways.
 
 ## What it costs

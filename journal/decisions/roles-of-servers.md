@@ -1,7 +1,7 @@
 # Servers take roles, and the locks are spread by default
 
 **The problem.** A retag or deletion of another node's file is a request, a recall, a release and their answers. At 4,000 a second, with 20,000 files
-in shared directories, that fills the leader's link before any processor is busy. Spreading was off, since [it hadn't paid](../115-spreading-the-locks.md#measured).
+in shared directories, that fills the leader's link before any processor is busy. Spreading was off, since [it hadn't paid](115-spreading-the-locks.md#measured).
 
 **The choice.** Keep `spread/`, and stop its servers from doing anything else that nodes would wait behind.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Four nodes that wrote alternate 47,008-byte records of one file, as ior-hard and parallel NetCDF do, made 5 to 12 MiB/s. A file has one lock, and a node commits before it gives that up.
-The next node's recall was always waiting, so each record cost a commit and a grant. Only an append could [keep the lock for a turn](../101-owners-and-appends-that-others-watch.md).
+The next node's recall was always waiting, so each record cost a commit and a grant. Only an append could [keep the lock for a turn](101-owners-and-appends-that-others-watch.md).
 
 ## The options
 
@@ -36,7 +36,7 @@ Whoever else wants the file waits for up to 50 ms for each node that is writing 
 
 ## The limit
 
-**The target of twice MooseFS, 600 MiB/s, is missed.** One node writes at a time. A write that makes the file longer also [needs a commit](../106-no-size-is-shown-untold.md), since the other nodes have it open.
+**The target of twice MooseFS, 600 MiB/s, is missed.** One node writes at a time. A write that makes the file longer also [needs a commit](106-no-size-is-shown-untold.md), since the other nodes have it open.
 The node that is ahead pays that for each record, and the other three fill in behind it. A followed append took 2.4 to 5.3 ms in the same runs, so four records for each allow 34 to 75 MiB/s.
 We didn't find out where a sized file's 0.5 ms for a record goes. Each reads the sectors that it shares with its neighbours, one after the other.
 

@@ -4,7 +4,7 @@ These runs are from before the main tree had shards. [performance.md](performanc
 
 A volume of 2 PiB was filled with **3 billion files and 10 billion tags** through commits, merges and compactions, and checked clean. The main job then
 took it to **3.41 billion files and 11.4 billion tags**, the largest size reached, where it checked clean again. Nothing on this page is extrapolated;
-[the journal](../47-ten-thousand-nodes-and-a-trillion-files.md) goes on to a trillion.
+[the journal](../decisions/047-ten-thousand-nodes-and-a-trillion-files.md) goes on to a trillion.
 
 | Aim | Result |
 |---|---|
@@ -21,7 +21,7 @@ All figures are from single runs unless they say otherwise. **Most are from earl
 | Section | Build |
 |---|---|
 | The fill | `9528f15` with `35c7939` |
-| At rest on separate machines; full against empty; the run at 200,000 | That, with the changes to searching up to `c87aabd` and [the cache's](../46-filling-the-archive.md#a-cache-that-dropped-what-it-had-just-read) |
+| At rest on separate machines; full against empty; the run at 200,000 | That, with the changes to searching up to `c87aabd` and [the cache's](../decisions/046-filling-the-archive.md#a-cache-that-dropped-what-it-had-just-read) |
 | The run at 150,000 | `ee73306`, on a second fill by `ce33622` |
 | At rest on one machine | `5e4b8d3` |
 
@@ -67,7 +67,7 @@ The rate falls as tiers are added, and is then level. Compaction sets it, by slo
 | Stations' paths a second, from one machine | 431 | 346 | 166 | **135** |
 
 Searches are `shoal bench search`, 2 s of each kind, so a p99 is about the worst of a hundred. Those at a billion are from before the changes to searching, so
-the rows that those changed are [left out](../46-filling-the-archive.md#a-cache-that-dropped-what-it-had-just-read); those at the two small sizes are from a second fill. Two rows get worse with size. The surveys' files alternate by the thousand, so both lists must be read.
+the rows that those changed are [left out](../decisions/046-filling-the-archive.md#a-cache-that-dropped-what-it-had-just-read); those at the two small sizes are from a second fill. Two rows get worse with size. The surveys' files alternate by the thousand, so both lists must be read.
 And a station's files lie further apart as the fill's writers drift, until each path is a read of its own, with the pages above it; we did not confirm that this is why the last row falls.
 
 An 8-core virtual machine that ran nothing else, with the whole cluster on it, held 400 million files in its 24 GB (`bench/archive.py run`, "together" in the plot):
@@ -106,7 +106,7 @@ There were two runs of 240 mounts, each on a full volume of its own. The one at 
 That takes [more flags](../../docs/benchmarks.md#the-main-job-on-several-machines). At the time, each machine retagged and was owed only its own files.
 
 A second fill, on `ce33622` from four machines, made 3 billion files in 42 minutes, and none of its 44,000 searches was wrong. The job ran on `ee73306`, built without link-time optimisation, with
-`server_threads=7`. **In the third minute we restarted the leader with `merge_parts=64`,** because [rounds were running late](../58-why-merging-grew-dearer.md#the-options); the longest sync then took a second.
+`server_threads=7`. **In the third minute we restarted the leader with `merge_parts=64`,** because [rounds were running late](../decisions/058-why-merging-grew-dearer.md#the-options); the longest sync then took a second.
 
 ![The run at 150,000](plots/archive-job-150.svg)
 
@@ -124,9 +124,9 @@ It kept the pace for all 32 minutes, and no writer was ever slowed. Of 137,557 a
 The volume, now of 3.29 billion files, was stopped in order and checked clean in 718 s and 472 MiB.
 
 It is not quite level. The lag rose and fell again in the four minutes when the host withheld 0.3 of the leader's cores, and the leader grew by a quarter in all. What merging writes for a file
-was still growing, [as the shared directories spread over more leaves](../58-why-merging-grew-dearer.md). Its CPU time was twice that of the other run, on another machine and build, and with many more small writes; we did not tell those apart.
+was still growing, [as the shared directories spread over more leaves](../decisions/058-why-merging-grew-dearer.md). Its CPU time was twice that of the other run, on another machine and build, and with many more small writes; we did not tell those apart.
 
 ### At 200,000 files a second, which failed
 
-The backlog was flat for 21 minutes, and then merging fell a minute behind. The run ended when a store's own disk was full, through [a bug](../48-space-that-was-not-reused.md) that has been fixed.
-**This rate has not been tried again since.** The benchmark left no report, so we have no verdict on its answers; the volume checked clean. [The journal](../48-space-that-was-not-reused.md#the-run-that-failed) has the run.
+The backlog was flat for 21 minutes, and then merging fell a minute behind. The run ended when a store's own disk was full, through [a bug](../decisions/048-space-that-was-not-reused.md) that has been fixed.
+**This rate has not been tried again since.** The benchmark left no report, so we have no verdict on its answers; the volume checked clean. [The journal](../decisions/048-space-that-was-not-reused.md#the-run-that-failed) has the run.

@@ -20,7 +20,7 @@ Three runs of `dbcb282` on **32** cores that ran nothing else. Rates are thousan
 | 2,898 | 2,753; 2,925; 3,006; 2,907 | 379 |
 | 2,903 | 2,657; 2,941; 3,024; 2,990 | 438 |
 
-On eight cores the writers make only 500,000 to 515,000. [The journal](../40-compaction-that-keeps-up.md) tells how it came to keep up, and [archive.md](archive.md#the-fill) has the rate once there are many tiers.
+On eight cores the writers make only 500,000 to 515,000. [The journal](../decisions/040-compaction-that-keeps-up.md) tells how it came to keep up, and [archive.md](archive.md#the-fill) has the rate once there are many tiers.
 
 ## Overload, and a held backlog
 
@@ -78,7 +78,7 @@ so that its cache doesn't hold the main tree.
 
 **Deleted tags.** With nine files in ten deleted, the index went from 1.5 GB to 161 MB by itself, 39 and 43 s after the last deletion.
 
-**Size.** A value that one file in four has takes 0.43 bytes an entry, keys and pages included; the aim is 1.5. [A value of few, scattered files](../12-lists-of-inodes.md) takes
+**Size.** A value that one file in four has takes 0.43 bytes an entry, keys and pages included; the aim is 1.5. [A value of few, scattered files](../decisions/012-lists-of-inodes.md) takes
 more, and a unique one about its own length. The main job's mixture came to 1.3 to 1.5 bytes.
 
 ## A slow scan of a large sorted file
@@ -90,7 +90,7 @@ more, and a unique one about its own length. The main job's mixture came to 1.3 
     shoal bench compact $FILES --stages scan,check --slowness 1
 
 The settings of the first step only keep the volume small. The index is then one sorted file of 12.5 GB, here on a real disk; compacting it took 27 s and 192 MiB.
-**The aim of 50 GB has been run only [on an earlier build](../42-a-range-that-cannot-be-starved.md#at-50-gb).** Three nodes scan the file, each stopped for half of the time. Meanwhile the leader compacts all of it
+**The aim of 50 GB has been run only [on an earlier build](../decisions/042-a-range-that-cannot-be-starved.md#at-50-gb).** Three nodes scan the file, each stopped for half of the time. Meanwhile the leader compacts all of it
 again and again, five times in one run and nine in the other, and another node writes 11 and 18 GiB. Each answer is compared with what the directories hold, and the retry error counts as a failure.
 
 | Scan | Results | With no rest | With default settings |
@@ -100,7 +100,7 @@ again and again, five times in one run and nine in the other, and another node w
 | One common tag, taken over a minute | 749,829 | Exact; 2 restarts | Exact; 2 restarts |
 
 The first reads the whole file, and goes on from where it was after each restart. The second can't: compaction overtakes it, and its
-answer comes from [trying the files one by one](../42-a-range-that-cannot-be-starved.md).
+answer comes from [trying the files one by one](../decisions/042-a-range-that-cannot-be-starved.md).
 
 ## In the tests
 

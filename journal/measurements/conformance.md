@@ -5,7 +5,7 @@
 ## xfstests
 
 Earlier runs also failed 035, 346, 355 and 477, and on `a7f4561` 039, where a node that was slow to leave unmounted its successor.
-Those were bugs, and are fixed: see [the journal](../21-bugs-found.md). 703 failed until the helpers could give it a device's size.
+Those were bugs, and are fixed: see [the journal](../decisions/021-bugs-found.md). 703 failed until the helpers could give it a device's size.
 On `a7f4561` and a crowded machine, 748 was also cut off after 500 s. It starts 15,000 programs, and passes when given the time.
 
 Five tests that had failed or been cut off were run again on a release build of `291ac8e`, on a very busy machine, and **all pass**: 208 (200 s), 345 (34 s), 069 (177 s), 074 (509 s) and 551 (1,190 s).

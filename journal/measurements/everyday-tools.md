@@ -59,7 +59,7 @@ None was mended. Each is the price of a fix for a wrong answer.
 
 | Job | What we saw | The limit |
 |---|---|---|
-| Appending under `tail -f` | 1,000 lines took 0.18 s alone, 3.8 s while another node merely had the file open, and 2.7 and 4.6 s under `tail -f`. We had guessed that the reader kept taking the lock, but an idle one costs as much | [No size is shown before other kernels are told](../106-no-size-is-shown-untold.md) |
+| Appending under `tail -f` | 1,000 lines took 0.18 s alone, 3.8 s while another node merely had the file open, and 2.7 and 4.6 s under `tail -f`. We had guessed that the reader kept taking the lock, but an idle one costs as much | [No size is shown before other kernels are told](../decisions/106-no-size-is-shown-untold.md) |
 | `ls -lR` | 18.7 requests for a name: 12.9 `GETATTR`, 3.6 `LOOKUP` and 2 `GETXATTR`, the second time too. It follows each path three times, and the kernel checks each directory on it | [Committed attributes get no timeout](../bugs/W630-timeouts-that-stand-still.md) |
 | `du`, `chown -R`, `grep -r` | 3.5, 5.4 and 11 requests for a name | The same. A local disk takes 3 to 15 µs for a name, which is less than one request |
 

@@ -2,7 +2,7 @@
 
 100 million files with the main job's 333 million tags: an index of 476 MiB, of which a node caches 8. One server and one store, with TLS
 and the volume in memory, so these times hold no disk's. It was an earlier build, on an 8-core virtual machine that ran nothing else.
-Since then a search for paths has come to need [a third of the round trips and a twentieth of the bytes](../79-a-search-in-four-round-trips.md).
+Since then a search for paths has come to need [a third of the round trips and a twentieth of the bytes](../decisions/079-a-search-in-four-round-trips.md).
 
     shoal up --dir D --nodes 1 --servers 1
     shoal bench fill --config D/shoal.toml --nodes 16 --files 100000000
@@ -39,5 +39,5 @@ or of fewer. The last column is the same before that fill began. Times are in mi
 | A million paths a second, in fixed memory | 460,000 to 670,000 in 56 MiB. At rest 680,000 to 910,000, and 590,000 to 680,000 through a mount. It is one thread | **missed** |
 | 5,000 searches a second | 1,900, for 100 paths each, with p99 27 to 34 ms. The searchers, the server and the store share the eight cores | **missed here** |
 
-[archive.md](archive.md#at-rest) goes on to three billion files. The journal has the reasons: [numbers](../43-numbers-in-the-index.md), [ranges and `not`](../44-ranges-and-not.md),
-and [long answers](../45-long-answers.md).
+[archive.md](archive.md#at-rest) goes on to three billion files. The journal has the reasons: [numbers](../decisions/043-numbers-in-the-index.md), [ranges and `not`](../decisions/044-ranges-and-not.md),
+and [long answers](../decisions/045-long-answers.md).

@@ -1,9 +1,9 @@
 # Performance
 
 **Each figure here is of the build that made it, and all are from before the latest fixes of correctness.** Since those, the main job makes 0.53 times as many files by mount and 0.39 times as many under `shoal run`.
-By library it makes as many, but search p99 is 2.3 times as long, as it is by mount. [The journal](../bug-costs.md) has those runs.
+By library it makes as many, but search p99 is 2.3 times as long, as it is by mount. [The journal](bug-costs.md) has those runs.
 
-The main job is tagged ingest under search; [the journal](../01-the-main-job.md) defines it. Nothing here is extrapolated.
+The main job is tagged ingest under search; [the journal](../decisions/001-the-main-job.md) defines it. Nothing here is extrapolated.
 Every answer was checked and none was wrong. Two half-hour runs that failed left no verdict on their answers. Every volume on one machine checked clean; those on separate machines only where that is said.
 
 Unless said otherwise, everything ran on one 32-core virtual machine: nodes, writers, three servers and the store, with TLS, real flushes,
@@ -18,21 +18,21 @@ The next four sections are the latest here. The rest was measured before the mai
 
 Default settings, and the build of "Have the node read the index itself in the Python test of searches that are cut short", or one from the hour before it. Each figure is one run. Misses are bold.
 *Separate machines* are virtual ones, whose hosts withheld up to a third of their time now and then: servers and clients of 8 cores, a round trip of 2 ms, and no link-time optimisation.
-[running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has their commands, and [the journal](../86-the-bottlenecks-after-shards.md) each bottleneck in turn.
+[running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has their commands, and [the journal](../decisions/086-the-bottlenecks-after-shards.md) each bottleneck in turn.
 
 | Work | Before | Target | Measured |
 |---|---|---|---|
-| One machine, 240 library nodes, 400,000/s | Lag 41 s, slowed to 278,000 | Held; lag under 10 s; sync p99 250 ms | Held for 180 s; lag 3.2 to 3.9 s; search p99 79 ms; sync p99 **490 ms**. Three runs on machines whose memory had never been touched also held the rate, but with lag up to **20, 29 and 33 s** ([why](../86-the-bottlenecks-after-shards.md#7-a-lag-that-was-the-machines)) |
+| One machine, 240 library nodes, 400,000/s | Lag 41 s, slowed to 278,000 | Held; lag under 10 s; sync p99 250 ms | Held for 180 s; lag 3.2 to 3.9 s; search p99 79 ms; sync p99 **490 ms**. Three runs on machines whose memory had never been touched also held the rate, but with lag up to **20, 29 and 33 s** ([why](../decisions/086-the-bottlenecks-after-shards.md#7-a-lag-that-was-the-machines)) |
 | With `--random-names`, 100 s | | Likewise | **366,000**, and 396,000 at best; lag 3.7 s; sync p99 **356 ms**. Without link-time optimisation |
 | Unpaced | 783,000, then 298,000 | Settles at 700,000; lag under 10 s | 569,000, 701,000, 712,000 and 735,000 in the quarters of 75 s, without link-time optimisation; lag 3.8 s |
 | Separate machines, 240 mounts, 400,000/s for 10 minutes | Fell behind | Held; no server over half busy | **381,000**; lag 3.5 to 3.9 s in every minute; sync p99 233 ms; search p99 **390 ms**; the leader **60%** busy, the others 14 to 18%. Writers waited for their retags, 78 ms each, and never for merging. A checker was reading the same 32 stores meanwhile |
 | The leader's machine loses power at the peak | 3.5 s, at half the peak | Syncs stall under 2 s; lag normal in 30 s | **2.2 s**, and **3.4 s** on 3.5 billion files; lag normal within 10 s |
 | A helping server's does | | No stall | None by library. In the run on 3.5 billion files, syncs took up to **1.6 s** at that moment |
 | Draining a held backlog there | About the peak | 3 times the peak on one server; four servers 3 times one | 3.7 times the peak; four are **2.4** times one |
-| Merging's cost for a file, tenth minute to eightieth | 481 bytes, to 833 | Within 20%; never above 481 | 354 to 398 bytes; 4.5 to 5.4 µs ([method](../84-merging-as-the-job-ages.md)) |
+| Merging's cost for a file, tenth minute to eightieth | 481 bytes, to 833 | Within 20%; never above 481 | 354 to 398 bytes; 4.5 to 5.4 µs ([method](../decisions/084-merging-as-the-job-ages.md)) |
 | A cold `stat` with over 10,000 runs waiting | 1.1 to 1.3 times as long | No worse | 0.6 ms, against 1.0 before the hold |
 | The server's memory, by library | 2.6 GiB | No worse | 1.6 GiB in the alternate runs below; 3.4 GiB on 3.5 billion files |
-| Bytes kept for an empty file | 52 | No worse | **85**. Shards left it at 51; the rest is [the leaves' digests](../80-a-digest-in-front-of-each-leaf.md), for searches |
+| Bytes kept for an empty file | 52 | No worse | **85**. Shards left it at 51; the rest is [the leaves' digests](../decisions/080-a-digest-in-front-of-each-leaf.md), for searches |
 
 ## The main job now
 
@@ -72,18 +72,18 @@ One run each of `d0aa2b6`, on a machine that ran nothing else. Rows with a star 
 
 | Work | Before | Target | Measured | In the way |
 |---|---|---|---|---|
-| Processor time for a file by library, against `--change-percent 0` | 1.5 to 2.6 times | 1.25 times; 1,200,000 files/s | **2.1, 2.1, 2.0 times**: 41, 42 and 39 µs against 20. **727,000 to 769,000** files/s, against 1,471,000 | [A change's locks and packets](../117-fewer-packets-for-a-change.md) |
+| Processor time for a file by library, against `--change-percent 0` | 1.5 to 2.6 times | 1.25 times; 1,200,000 files/s | **2.1, 2.1, 2.0 times**: 41, 42 and 39 µs against 20. **727,000 to 769,000** files/s, against 1,471,000 | [A change's locks and packets](../decisions/117-fewer-packets-for-a-change.md) |
 | `--random-names --full-paths`, by mount* | 67% | 85% | 89%: 61,400 of 69,200 | |
-| Random names in 2,000 shared directories; in one. By mount* | | 50% of own directories | **21%; 38%**, of 89,200 | [Six requests from the kernel, and a round trip](../125-what-a-busy-directory-costs-a-mount.md) |
-| The same by library* | | 25% | **3%; 5%**, of 1,389,000 | [A round trip for each name](../94-directories-that-many-nodes-share.md) |
-| Retagging all over 100 million files* | 11,000/s | 200,000/s | **86,100** by number, **42,400** by path, **24,600** one at a time; lag 2 s at most | [A lock and a leaf for each file](../124-tags-in-bulk.md) |
-| `shoal search \| shoal tag set`, on one mount* | 5,000 to 12,000/s | 50,000/s | 97,200 for whole directories; **33,500** for one file in 45; **20,100** for one in 225 | [The node's one thread for messages](../124-tags-in-bulk.md) |
+| Random names in 2,000 shared directories; in one. By mount* | | 50% of own directories | **21%; 38%**, of 89,200 | [Six requests from the kernel, and a round trip](../decisions/125-what-a-busy-directory-costs-a-mount.md) |
+| The same by library* | | 25% | **3%; 5%**, of 1,389,000 | [A round trip for each name](../decisions/094-directories-that-many-nodes-share.md) |
+| Retagging all over 100 million files* | 11,000/s | 200,000/s | **86,100** by number, **42,400** by path, **24,600** one at a time; lag 2 s at most | [A lock and a leaf for each file](../decisions/124-tags-in-bulk.md) |
+| `shoal search \| shoal tag set`, on one mount* | 5,000 to 12,000/s | 50,000/s | 97,200 for whole directories; **33,500** for one file in 45; **20,100** for one in 225 | [The node's one thread for messages](../decisions/124-tags-in-bulk.md) |
 | `ls -f` of 200,000 names that 63 nodes are filling* | 12 s | 2 s; writers keep half their rate | 0.9 s; they keep 92% | |
-| `ls -l` of them* | | 20 s; likewise | **Unfinished after 30 s**, whether writers add 3,200 names a second or 33,000; they keep 96% or more | [Six requests from the kernel for a file](../125-what-a-busy-directory-costs-a-mount.md) |
-| A search for a station at 400,000 files/s, with about 140 paths | 160 reads, 1.3 MB | 4 round trips; 200 KB | **5.6** round trips on average; 143 reads; **300 KB**. Unpaced, **6** and **394 to 426 KB** | [Levels of pages that aren't cached](../120-searches-away-from-a-busy-leader.md) |
-| Search p99 at 400,000 files/s, for 60 s | 88 to 159 ms | 25 ms | **35 ms**, and 6 at the median. Sync p99 150 ms; lag 3.4 s | [A flat profile](../120-searches-away-from-a-busy-leader.md) |
-| Reading another node's new file in that run, p99 | 340 to 650 ms, on separate machines | 50 ms, there | **133 ms** | [The writer must commit and give its lock back](../92-giving-back-sooner.md) |
-| 1,000 library nodes against 240, for 20 s | About half; search p99 1 s | 80%; 100 ms when paced | **65%**: 474,000, with search p99 538 ms. Paced at half that: **138 ms**, and sync p99 416 ms | [A file takes half as much processor time again](../99-what-a-thousand-nodes-wait-for.md) |
+| `ls -l` of them* | | 20 s; likewise | **Unfinished after 30 s**, whether writers add 3,200 names a second or 33,000; they keep 96% or more | [Six requests from the kernel for a file](../decisions/125-what-a-busy-directory-costs-a-mount.md) |
+| A search for a station at 400,000 files/s, with about 140 paths | 160 reads, 1.3 MB | 4 round trips; 200 KB | **5.6** round trips on average; 143 reads; **300 KB**. Unpaced, **6** and **394 to 426 KB** | [Levels of pages that aren't cached](../decisions/120-searches-away-from-a-busy-leader.md) |
+| Search p99 at 400,000 files/s, for 60 s | 88 to 159 ms | 25 ms | **35 ms**, and 6 at the median. Sync p99 150 ms; lag 3.4 s | [A flat profile](../decisions/120-searches-away-from-a-busy-leader.md) |
+| Reading another node's new file in that run, p99 | 340 to 650 ms, on separate machines | 50 ms, there | **133 ms** | [The writer must commit and give its lock back](../decisions/092-giving-back-sooner.md) |
+| 1,000 library nodes against 240, for 20 s | About half; search p99 1 s | 80%; 100 ms when paced | **65%**: 474,000, with search p99 538 ms. Paced at half that: **138 ms**, and sync p99 416 ms | [A file takes half as much processor time again](../decisions/099-what-a-thousand-nodes-wait-for.md) |
 | No real-time priority, paced at 577,000 (three quarters of the best) for 40 s | Unpaced: search p99 347 ms, lag 12 s | The main job's limits | Held after the first quarter; search p99 52 ms; sync p99 130 ms; lag 3.9 s | |
 
 ## Everyday programs
@@ -96,14 +96,14 @@ On `d0aa2b6`, on machines that ran nothing else; one run each unless more are sh
 
 | Work | Before | Target | Measured | In the way |
 |---|---|---|---|---|
-| The main job under `shoal run`, 240 nodes, offered 400,000/s for 300 s | | Held, within its limits | **323,000**; search p99 **208 ms**; sync p99 **924 ms**; lag 6.0 s | [A file takes 96 µs, so 32 cores are too few](../126-where-a-rings-time-goes.md) |
-| The same unpaced, for 20 s | | 70% of the library | **37%**: 285,000 of 769,000 | [The writer's system calls; retags and shared directories go by mount](../126-where-a-rings-time-goes.md) |
+| The main job under `shoal run`, 240 nodes, offered 400,000/s for 300 s | | Held, within its limits | **323,000**; search p99 **208 ms**; sync p99 **924 ms**; lag 6.0 s | [A file takes 96 µs, so 32 cores are too few](../decisions/126-where-a-rings-time-goes.md) |
+| The same unpaced, for 20 s | | 70% of the library | **37%**: 285,000 of 769,000 | [The writer's system calls; retags and shared directories go by mount](../decisions/126-where-a-rings-time-goes.md) |
 | One process under `shoal run`: `tar --xattrs -x`, `rsync -aX`, Python. Medians of three, with 10,000 files | 4,000 to 7,000 files/s | 10, 5 and 5 times the mount; `tar` within 1.5 times ext4 | 15, 7.4 and 9.5 times: 21,300, 8,100 and 21,700 files/s. `tar` takes 0.7 of ext4's time. The mount made only 1,100 to 2,300 here. Once with 2,000 files: 12, 6.3 and 5.2 times | |
-| The main job by mount, against `bench ceiling` | 41% | 60% | **43%, 44%, 49%** of 157,000; 62% in own directories | [8.8 requests from the kernel for a file](../103-the-requests-of-a-new-file.md) |
-| `everyday` against a warm local disk, with no preload | Mean 7.6; worst 123 | Mean 3.5; none over 30 | Mean **5.5**, against 7.7 for `b80757e`. **Two** over 30, against six: the followed append **130**, `chown -R` **39** | [Three or four requests for a file](../102-no-readdirplus.md) |
+| The main job by mount, against `bench ceiling` | 41% | 60% | **43%, 44%, 49%** of 157,000; 62% in own directories | [8.8 requests from the kernel for a file](../decisions/103-the-requests-of-a-new-file.md) |
+| `everyday` against a warm local disk, with no preload | Mean 7.6; worst 123 | Mean 3.5; none over 30 | Mean **5.5**, against 7.7 for `b80757e`. **Two** over 30, against six: the followed append **130**, `chown -R` **39** | [Three or four requests for a file](../decisions/102-no-readdirplus.md) |
 | Appending under another node's `tail -f` | | 5 times as fast | 7.7 times: 3.1 s, against 24.1 for `b80757e` | |
-| `everyday` against MooseFS | Slower in 15 jobs of 46 | Faster in all that don't rest on its stale caches | Slower in **11**; 0.70 of its time on average. We haven't shown which rest on its caches | [Data is cached in the node, so each read is a request](../100-a-cache-of-data.md) |
-| Reading files of 4 KiB that another node wrote, by mount | 39 MB/s | 5 times that | **77, 73, 83** MB/s, against 37, 37, 37 for `b80757e`. On another machine **67, 66, 72**, and on a third **61, 62, 64** (`bb5aff6`, no link-time optimisation) | [The requests of each file](../100-a-cache-of-data.md) |
+| `everyday` against MooseFS | Slower in 15 jobs of 46 | Faster in all that don't rest on its stale caches | Slower in **11**; 0.70 of its time on average. We haven't shown which rest on its caches | [Data is cached in the node, so each read is a request](../decisions/100-a-cache-of-data.md) |
+| Reading files of 4 KiB that another node wrote, by mount | 39 MB/s | 5 times that | **77, 73, 83** MB/s, against 37, 37, 37 for `b80757e`. On another machine **67, 66, 72**, and on a third **61, 62, 64** (`bb5aff6`, no link-time optimisation) | [The requests of each file](../decisions/100-a-cache-of-data.md) |
 | 1,000 mounts on one machine, for 15 s | 34,000 to 39,000 files/s | They fit | They do, and the largest node took 32 MiB. But only 22,700 files/s; search p99 698 ms; sync p99 3.1 s | Not profiled. The host withheld nearly two cores |
 
 The eleven, as multiples of MooseFS's time: a NetCDF series 6.5, `cat` again 6.4, `read` in bash 3.5, the followed append 3.0, HDF5 slices 2.8, `md5sum` 2.2, a NetCDF read 1.7, rereading a CSV 1.4,
@@ -131,7 +131,7 @@ The two builds ran once each, on two machines with like local times. **Making an
 | sqlite 300 commits | 0.332 | 3.96 | 3.80 |
 
 `fio` finds its file in the cache: asynchronous reads still go to the disk one at a time. A mount's cache of data takes up to 1 GiB as it reads, beyond what it takes in the main job.
-The journal also tells of [owners and appends](../101-owners-and-appends-that-others-watch.md), [walks through a tree](../127-fetching-ahead-of-a-walk.md) and [NetCDF's reads](../128-reads-that-drift-forwards.md).
+The journal also tells of [owners and appends](../decisions/101-owners-and-appends-that-others-watch.md), [walks through a tree](../decisions/127-fetching-ahead-of-a-walk.md) and [NetCDF's reads](../decisions/128-reads-that-drift-forwards.md).
 
 ## The targets
 
@@ -145,14 +145,14 @@ Rows that say *below* were measured later, on eight cores, and have sections of 
 | The main job, 240 mounts, 300 s | 400,000; last quarter within 10% of the best | **77,109, 86,091, 90,957**; last quarter within 5%. Search p99 90, 79, 64 ms; sync p99 102, 97, 76 ms; lag 5.1 s at most |
 | The same for 60 s | | 55,656, 79,218, 87,471. Search p99 **2,707**, 88, 76 ms; sync p99 **2,628**, 81, 72 ms; lag 9.4, 4.1, 4.0 s |
 | Paced, 20 s | At 400,000: search p99 100 ms, sync p99 250 ms, lag 10 s, no refusals | Mounts can't reach it. At 60,000: search **106, 104, 103 ms**. By library at 400,000: search **132, 107, 142 ms**; sync 142, 96, 210 ms; lag 5.9 s; no refusals |
-| Mounts in their own directories, 10 s | 60% of a do-nothing FUSE file system | 64%, 68%, 65%, of 150,000 to 167,000. [An earlier build](../30-the-first-bottlenecks.md#the-comparison-at-the-time) missed it once, on a faster machine |
+| Mounts in their own directories, 10 s | 60% of a do-nothing FUSE file system | 64%, 68%, 65%, of 150,000 to 167,000. [An earlier build](../decisions/030-the-first-bottlenecks.md#the-comparison-at-the-time) missed it once, on a faster machine |
 | By library, 240 nodes, 20 s | 1,000,000 | **374,690, 470,444, 539,707**, still rising; search p99 244, 180, 157 ms |
 | The same with empty files in own directories | 3,000,000 | **2,387,734, 2,549,558, 2,241,263**, level; sync p99 1.1 s |
 | 1,000 mounts, 15 s | 80% of the rate at 240 | 33,936, 39,084, 39,458: **44%, 45%, 43%** of the long runs; search p99 1.3 to 1.5 s |
 | 1,000 library nodes, 15 s | Likewise | 122,167, 202,296, 245,613: **26%, 43%, 52%** of the median above |
 | 240 mounts in one directory, 15 s | 100,000, and 25% of own directories | **76,509, 82,147, 84,392**, which is 72 to 87% (of a rate from another machine) |
 | Random names in directories of a million | 50% of the serial rate | 57 to 71% (below). All nodes in *one* directory: 57% by mount, **20%** by library |
-| Retagging all over | 50,000 a second | **11,185, 11,199, 11,126** by 240 library nodes, beside twice as many new files, with lag at 3.2 s. Merging alone can take 50,000 (below). [In bulk](../124-tags-in-bulk.md#measured) a retag costs the leader an eighth as much |
+| Retagging all over | 50,000 a second | **11,185, 11,199, 11,126** by 240 library nodes, beside twice as many new files, with lag at 3.2 s. Merging alone can take 50,000 (below). [In bulk](../decisions/124-tags-in-bulk.md#measured) a retag costs the leader an eighth as much |
 | Reading what another node has just written, in the main job | p99 50 ms | **156, 158, 131 ms** in the long runs |
 | One process that syncs every file | 1.5 times two flushes and a round trip | **1.53**, 1.49, **1.73** by mount; 1.21, 1.28, 1.49 by library (below) |
 | Large files; files of 4 KiB | 70% of the store's bandwidth | 73 to 114%, but as little as **33%** on eight cores. Small files by library **66** to 75% written and **23 to 29%** read, by mount **6%** at most (below) |
@@ -188,7 +188,7 @@ each of which starts with another process's caches. Most of the rest is the lock
 
 **On separate machines, the leader's network link,** which carries every lock, run, chunk and rewritten leaf.
 
-Journal entries [30](../30-the-first-bottlenecks.md) to [39](../39-a-lone-caller.md) tell each bottleneck in turn, and what didn't help.
+Journal entries [30](../decisions/030-the-first-bottlenecks.md) to [39](../decisions/039-a-lone-caller.md) tell each bottleneck in turn, and what didn't help.
 
 ## On separate machines
 
@@ -202,10 +202,10 @@ Each figure is one run, on default settings, of "Ping only a silent lock server�
 | 240 library nodes at 400,000/s, empty volume, 40 s | Search p99 100 ms; reading a new file 50 ms | Held. Search p50 26 ms, p99 82 ms, in six round trips and 265 KB. Sync p99 109 ms. Reading p99 **136 ms** | A read waits for its writer's commit |
 | 5,000 searches a second beside that, 30 s | p99 100 ms | p50 **613 ms**, p99 **2.6 s**, on ten machines of four cores. An earlier build on larger ones had 55 ms and **1.2 s** | A hundred reads for each search filled the nodes' own links, where a bare round trip took 178 ms. The two servers that we looked at were at most a third busy |
 | 1,000 library nodes, 36 s | 1,000,000/s for five minutes | **560,000** in the second half; search p99 **495 ms**. On the large volume, with 39% of the leader's time withheld, **226,000**. An earlier build on other machines made 760,000 to 860,000 | The leader's link: 88,000 segments a second, and 11 ms for a bare round trip |
-| The same with [the standbys granting locks](../115-spreading-the-locks.md) | | **490,000**; and **470,000** on the large volume, with as much withheld | Their links carry the merges too, so merging and compaction fell behind |
+| The same with [the standbys granting locks](../decisions/115-spreading-the-locks.md) | | **490,000**; and **470,000** on the large volume, with as much withheld | Their links carry the merges too, so merging and compaction fell behind |
 | 10,000 nodes join, and outlast a failover | None fenced | **Only in the simulation.** 3,000 real ones did, on one machine | A store needs over 30,000 open files, and these machines allow 20,000 |
 
-[The journal](../129-the-leaders-link.md) has how the link was found out, and what was tried. An earlier build made 354,000 a second for ten minutes on 3.5 billion files, with search p99 at 846 ms. [archive.md](archive.md) has older runs.
+[The journal](../decisions/129-the-leaders-link.md) has how the link was found out, and what was tried. An earlier build made 354,000 a second for ten minutes on 3.5 billion files, with search p99 at 846 ms. [archive.md](archive.md) has older runs.
 
 ## Syncs and bandwidth, beside a bare store
 
@@ -229,10 +229,10 @@ On 32 cores `a7f4561` met the target in all four rows of large files, with 73 to
 as that commit did, missed them too. But one mount alone wrote and read 11 to 26% less than `accda3e` in two of those three pairs, and a little more in the third.
 
 Files of 4 KiB are held against the store's rate for *large* requests. Asked for 4 KiB at a time by as many threads, it wrote 69 to 77 MB/s with four
-and read 123 to 140. Through a mount such files cost their FUSE requests, and their bytes hardly matter. The journal has [the steps](../36-keeping-the-link-busy.md), and
-[a slip that had cost the library's reads twentyfold](../34-one-directory-for-all.md#a-walk-that-asked-for-every-name). [peers.md](peers.md) compares Shoal with other systems.
+and read 123 to 140. Through a mount such files cost their FUSE requests, and their bytes hardly matter. The journal has [the steps](../decisions/036-keeping-the-link-busy.md), and
+[a slip that had cost the library's reads twentyfold](../decisions/034-one-directory-for-all.md#a-walk-that-asked-for-every-name). [peers.md](peers.md) compares Shoal with other systems.
 
-**`mmap` and `sendfile` are slower than `read`,** partly for [a fix of stale pages](../21-bugs-found.md). On such a machine one mount read 512 MiB that another had written at 339 MiB/s through `mmap` (279 to 380),
+**`mmap` and `sendfile` are slower than `read`,** partly for [a fix of stale pages](../decisions/021-bugs-found.md). On such a machine one mount read 512 MiB that another had written at 339 MiB/s through `mmap` (279 to 380),
 1,048 through `sendfile` (888 to 1,231) and 2,393 through `read` (2,035 to 2,847): the median and range of nine.
 
 ## All in one directory
@@ -249,7 +249,7 @@ the rate in own directories (`--shared-percent 0`). The aim is 25%. Merge lag re
 | Interleaved: `00003170.0012` | 25,200 to 29,900 | 79% | 146,000 to 168,000 | 60% |
 | Random | 17,700 to 20,800 | 57% | 45,000 to 52,100 | **20%** |
 
-A name that can't be foreseen costs a round trip to the server. [The journal](../34-one-directory-for-all.md) compares three designs.
+A name that can't be foreseen costs a round trip to the server. [The journal](../decisions/034-one-directory-for-all.md) compares three designs.
 
 ## Stalls under faults
 
@@ -267,7 +267,7 @@ counted from a second before the fault to five after it:
 
 Merge lag never passed its usual 3.3 s. With 30 mounts to a core, single syncs and searches took up to 1.2 s at other times in these runs,
 so the table can't show that nobody notices a lost node. The same twelve runs of `accda3e`, on a machine of a third the speed, had a lost leader stall syncs for up to 2.4 s
-and a lost node up to 30 steps for up to 4.3 s; one sync there took **3.1 s** outside those seconds. [The journal](../35-stalls-under-faults.md) has more.
+and a lost node up to 30 steps for up to 4.3 s; one sync there took **3.1 s** outside those seconds. [The journal](../decisions/035-stalls-under-faults.md) has more.
 
 ## The backlog
 
@@ -309,7 +309,7 @@ second half of each run, over two runs.
 
 ![Merging limited](plots/overload-merging.svg) ![Compaction limited](plots/overload-compaction.svg)
 
-**Merge policies,** at 10,000 files a second for 28 s, with a figure for each run. [The journal](../31-a-backlog-that-costs-little.md) compares them.
+**Merge policies,** at 10,000 files a second for 28 s, with a figure for each run. [The journal](../decisions/031-a-backlog-that-costs-little.md) compares them.
 
 | Policy | Most runs waiting | Longest lag | Bytes written a file | Server's CPU a file |
 |---|---|---|---|---|
@@ -321,7 +321,7 @@ second half of each run, over two runs.
 ![Merge policies](plots/merge-policies.svg)
 
 **Random names.** 16 nodes each filled one directory for 45 s, to 0.9 million names or more. In series they made 593,000, 579,000 and 526,000 files a
-second, and alternately at random 376,000, 330,000 and 373,000: 57 to 71%, where the aim is 50%. Merge lag reached 5.1 s. ([The middle level](../32-the-middle-level.md) was set to start
+second, and alternately at random 376,000, 330,000 and 373,000: 57 to 71%, where the aim is 50%. Merge lag reached 5.1 s. ([The middle level](../decisions/032-the-middle-level.md) was set to start
 early.) The server took 1.8 to 2.0 µs of CPU for each file in series.
 
 **Scattered updates.** Merging alone (`tree/examples/scatter.rs`), on four cores, keeps up with 50,000 retags a second over 30 million files (18 to 20 µs and 2.2 KB each),
@@ -345,7 +345,7 @@ addresses near 2 PiB, and how large a sparse store grows.
 
 ## The whole archive
 
-The largest volume really reached had 3.7 billion files, in [an earlier try at the customer's day](../86-the-bottlenecks-after-shards.md#8-the-customers-day). The checker had not finished with it when the machines were given back. [archive.md](archive.md) has earlier builds' runs at 3.4 billion.
+The largest volume really reached had 3.7 billion files, in [an earlier try at the customer's day](../decisions/086-the-bottlenecks-after-shards.md#8-the-customers-day). The checker had not finished with it when the machines were given back. [archive.md](archive.md) has earlier builds' runs at 3.4 billion.
 
 ## Priorities
 

@@ -14,7 +14,7 @@ memory (tmpfs) unless it says otherwise. Nothing is extrapolated. `./test` has a
 Memory doesn't follow the size of the volume. `Limits` in `check/src/lib.rs` bounds it, by design, to **3.3 GiB** and the leader's state:
 48 jobs of 36 MiB, a cache of 512 MiB, and 1 GiB for naming the culprits on a damaged volume. On a terminal there is a progress bar. Elsewhere it writes a line to standard error
 every 30 s, with what it reads and how many cores are busy.
-[The journal](../13-checking-in-bounded-memory.md) has the method.
+[The journal](../decisions/013-checking-in-bounded-memory.md) has the method.
 
 It also reads and verifies all file data, with no way to leave that out. A volume of large files thus takes as long as its disks need
 to deliver them. The free tree is one job, and so is one directory however large.
@@ -34,8 +34,8 @@ A failover is timed from killing the leader until a new file is durable, and 1.5
 | Fragmented | 1.54, 1.63, 1.63 | 0.09, 0.08, 0.08 | 32 |
 
 Neither takes longer for the fragments, and in the middle of the deletion a failover stays within its 3 s. What a new
-leader reads is bounded by settings: see [the horizon](../49-the-journals-horizon.md) and
-[a mass deletion](../50-a-hundred-million-fragments.md). The deletion freed 89,000 fragments a second, and while one runs that fast, all writers are slowed.
+leader reads is bounded by settings: see [the horizon](../decisions/049-the-journals-horizon.md) and
+[a mass deletion](../decisions/050-a-hundred-million-fragments.md). The deletion freed 89,000 fragments a second, and while one runs that fast, all writers are slowed.
 
 The benchmark then destroys the root of the free tree. Rebuilding it and counting again took 56 s and 332 MiB. The volume checked clean in 23 s.
 
@@ -70,7 +70,7 @@ files there. A new server and a new mount read and search them, the checker pass
         --rate_iops=1000 --fsync=50 --time_based --runtime=300; du -sm D/store
 
 A store's files can be much larger than the space in use, because overwriting and deleting leave small free pieces. The leader
-[gives those back](../51-giving-crumbs-back.md), in the time that it can spare. For a file of 256 MiB, with up to 128 MiB of journal, the two run side by side:
+[gives those back](../decisions/051-giving-crumbs-back.md), in the time that it can spare. For a file of 256 MiB, with up to 128 MiB of journal, the two run side by side:
 
 | The store's files on | When the writing ended | A minute later |
 |---|---|---|

@@ -40,7 +40,7 @@ def linters() -> list[Job]:
 def trial_source(path: Path) -> str:
     """With that of the scripts beside it that it sources or runs."""
     source = path.read_text(errors="replace")
-    named = {TRIALS / name for name in re.findall(r'(?:dirname "\$0"\)|\$here)"?/([\w.-]+)', source)} - {path}
+    named = {TRIALS / name for name in re.findall(r'(?:dirname "\$0"\)/\.\.|\$here)"?/(?!programs)([\w./-]+)', source)} - {path}
     return source + "".join(other.read_text(errors="replace") for other in named if other.is_file())
 
 
@@ -49,8 +49,8 @@ def trials(shoal: Path) -> list[Job]:
     environment["RELEASES"] = os.environ.get("RELEASES", str(TARGET / "releases"))
     jobs = {
         path.name: Job(f"trial/{path.name}", [str(path)], environment=environment, needs=needs_of(trial_source(path)))
-        for path in sorted(TRIALS.iterdir())
-        if path.is_file() and os.access(path, os.X_OK)
+        for path in sorted(TRIALS.glob("*/*"))
+        if path.parent.name != "programs" and os.access(path, os.X_OK)
     }
     for row in rows(ROOT / "tests/expected-failures"):
         if len(row) < 2 or row[2:] not in ([], ["race"]):

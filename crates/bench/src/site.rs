@@ -64,7 +64,7 @@ pub struct ClusterArgs {
     #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size"])]
     outside: Vec<String>,
     // Off by default, so that figures include TLS. Turn it on to see what TLS costs: 7 to 15% in one run of the store's
-    // benchmark (journal/10-the-store.md).
+    // benchmark (journal/decisions/010-the-store.md).
     /// Neither authenticate nor encrypt connections
     #[arg(long)]
     no_tls: bool,

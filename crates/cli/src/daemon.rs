@@ -33,7 +33,7 @@ pub struct Flags {
     log_file: Option<PathBuf>,
     // Off by default, except under `shoal up`. It lets Prometheus watch the process, for 0.6 ms of a node's processor a
     // page. It is off because the port is open to anybody, without keys. Turn it on wherever you monitor, on an address
-    // that only the monitoring can reach. See journal/53-a-port-for-strangers.md.
+    // that only the monitoring can reach. See journal/decisions/053-a-port-for-strangers.md.
     /// Serve Prometheus metrics here, to anybody who can connect
     #[arg(long, value_name = "HOST:PORT", env = "SHOAL_METRICS")]
     metrics: Option<String>,

@@ -39,7 +39,7 @@ pub struct Up {
     /// The disks in DIR are the copy with this name. That is remembered, as it is after --claim copy
     #[arg(long, value_name = "NAME", value_parser = reach::copy_name)]
     copy: Option<String>,
-    // Off by default: `Trust::no_tls` in reach.rs says what it gains, why, and when to use it (journal/10-the-store.md).
+    // Off by default: `Trust::no_tls` in reach.rs says what it gains, why, and when to use it (journal/decisions/010-the-store.md).
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
     no_tls: bool,
@@ -49,11 +49,11 @@ pub struct Up {
     /// Log one JSON object a line, as SHOAL_LOG_FORMAT=json does
     #[arg(long)]
     json_logs: bool,
-    // Off by default: mount.rs says what it gains, why, and when to use it (journal/bug-L09-unheard-syncfs.md).
+    // Off by default: mount.rs says what it gains, why, and when to use it (journal/bugs/L09-unheard-syncfs.md).
     /// Give this to each mount; see `shoal mount --help`
     #[arg(long)]
     only_fsync_saves: bool,
-    // Off by default: store.rs says what it gains, why, and when to use it (journal/22-faults-under-load.md).
+    // Off by default: store.rs says what it gains, why, and when to use it (journal/decisions/022-faults-under-load.md).
     /// For tests: a store that is killed loses what it hadn't flushed
     #[arg(long)]
     power_loss: bool,

@@ -42,7 +42,7 @@ pub struct Mount {
     wait: bool,
     // Off by default. On the mounts named below, it spares each change a commit, and `shoal run` gets its rings. That
     // gain wasn't measured. It is off because `sync`, `syncfs` and `umount` then return without saving: forced on, it lost
-    // 26 changes in a 50 s fault run. Turn it on only as the help says. See journal/bug-L09-unheard-syncfs.md.
+    // 26 changes in a 50 s fault run. Turn it on only as the help says. See journal/bugs/L09-unheard-syncfs.md.
     /// Where the kernel won't pass `syncfs`, `sync` and `umount` on, let them return without saving
     ///
     /// That is so for an ordinary user's mount, without loop devices, and before Linux 6.18. Such a mount otherwise

@@ -23,7 +23,7 @@ pub struct Trust {
     keys: Option<PathBuf>,
     // Off by default, as is `tls = false` in the file. It gains little but doing without keys: in one run of the store's
     // benchmark, a read took 7 to 15% less processor time. It is off because whoever can reach a port is then trusted.
-    // Turn it on only for tests, or where no stranger can reach any port. See journal/10-the-store.md.
+    // Turn it on only for tests, or where no stranger can reach any port. See journal/decisions/010-the-store.md.
     /// Let anybody in, and encrypt nothing
     #[arg(long, conflicts_with = "keys")]
     no_tls: bool,

@@ -34,7 +34,7 @@ pub struct Store {
     listen: String,
     // Off by default. It lets a test cut a disk's power with a signal, which finds missing flushes. It gains no speed that
     // was measured, and is off because it throws away writes on purpose. Turn it on only in fault tests.
-    // See journal/22-faults-under-load.md.
+    // See journal/decisions/022-faults-under-load.md.
     /// For tests: being killed loses what wasn't flushed
     #[arg(long)]
     power_loss: bool,

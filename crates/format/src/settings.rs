@@ -160,7 +160,7 @@ settings! {
     ///
     /// Off by default. What it gains for the disk's other users wasn't measured. It is off because writers are slowed
     /// to what merging takes in. Turn it on if merging starves others of a shared disk, or to rehearse a backlog.
-    /// The limit has no entry of its own: journal/31-a-backlog-that-costs-little.md says how writers are slowed.
+    /// The limit has no entry of its own: journal/decisions/031-a-backlog-that-costs-little.md says how writers are slowed.
     merge_bytes_per_s: u64 = 0,
     /// Writers are slowed above this many unmerged runs, and stopped at `backlog_hard_factor` times it.
     backlog_runs: u64 = 12_000,
@@ -198,7 +198,7 @@ settings! {
     /// Off by default. It leaves the disk and the cores to others; that gain wasn't measured. It is off because writers
     /// are slowed, and by too much: with compaction held to 200,000 files a second they made about 150,000. Turn it on
     /// if compaction starves others, or to rehearse a backlog, and set `backlog_entries` to three seconds' worth.
-    /// See journal/40-compaction-that-keeps-up.md, and journal/measurements/compaction.md for the runs.
+    /// See journal/decisions/040-compaction-that-keeps-up.md, and journal/measurements/compaction.md for the runs.
     compact_entries_per_s: u64 = 0,
     /// A list of inodes is cut after this many, so that an AND can skip the rest undecoded.
     list_entries: u64 = 1024,
@@ -226,7 +226,7 @@ settings! {
     /// For fault tests only: what this server does wrong, on purpose, while it helps another. A release build lacks it.
     ///
     /// Off by default, since it spoils real jobs. It shows that the leader notices each misdeed, and gains nothing
-    /// that could be measured. Turn it on only in a test. See journal/76-what-can-go-wrong-with-a-helping-server.md.
+    /// that could be measured. Turn it on only in a test. See journal/decisions/076-what-can-go-wrong-with-a-helping-server.md.
     #[doc(hidden)]
     #[cfg_attr(not(debug_assertions), serde(skip))]
     test_misdeed: Misdeed = Misdeed::None,

@@ -16,7 +16,7 @@ use crate::gate::{Gate, Session};
 use crate::rounds::Rounds;
 use crate::{Medium, Refusal, Shared};
 
-/// The bytes of large writes that may be unflushed. `journal/10-the-store.md` has the trade-off.
+/// The bytes of large writes that may be unflushed. `journal/decisions/010-the-store.md` has the trade-off.
 const ROOM: usize = 32 << 20;
 /// Smaller writes, such as the journal's, never wait for room.
 pub const LARGE_WRITE: usize = 256 << 10;

@@ -2,7 +2,7 @@
 # `older-linux`. Only `root` gives mappings a twin, so on the others they hold up the visible file's clearings.
 : "${MOUNTER:=user}"
 [[ $MOUNTER != user || ${INSIDE:-} ]] || INSIDE=1 exec unshare --mount --propagation private "$0"
-[[ $MOUNTER != older-linux || ${INSIDE:-} ]] || INSIDE=1 exec python3 "$(dirname "$0")/programs/older_linux.py" passthrough "$0"
+[[ $MOUNTER != older-linux || ${INSIDE:-} ]] || INSIDE=1 exec python3 "$(dirname "$0")/../programs/older_linux.py" passthrough "$0"
 export MOUNTER
 choose_mounter() { as=; [[ $MOUNTER != user ]] || { . "$here/programs/as-user.sh"; as=nobody; }; }
 # Runs its input after the helpers of slow_clearing.py.

@@ -1,4 +1,4 @@
-//! The main job: tagged ingest under search. `journal/01-the-main-job.md` says why it is as it is.
+//! The main job: tagged ingest under search. `journal/decisions/001-the-main-job.md` says why it is as it is.
 //!
 //! Each node has a [`worker`] process, whose [`writer`]s write the [`workload`] and post their
 //! progress on the [`board`], and whose [`prober`] searches and reads. This process only directs:

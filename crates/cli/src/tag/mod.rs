@@ -90,7 +90,7 @@ pub struct Input {
 pub struct Change {
     // Off by default. It saves the command's one wait for a commit; that gain wasn't measured. It is off so that exit code
     // 0 means saved. Turn it on in a script that runs the command many times and then syncs the mount itself.
-    // The switch has no entry of its own: journal/124-tags-in-bulk.md times the command, with its sync.
+    // The switch has no entry of its own: journal/decisions/124-tags-in-bulk.md times the command, with its sync.
     /// Don't wait until the change is durable, which it will be in about a second
     #[arg(long)]
     no_sync: bool,
