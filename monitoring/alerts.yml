@@ -9,21 +9,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The backlog has been slowing writers for ten minutes."
-          runbook: docs/runbook.md#the-backlog-is-growing
+          runbook: docs/troubleshooting.md#the-backlog-is-growing
       - alert: ShoalWritersStopped
         expr: max by (job) (shoal_backlog_pressure) >= 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The backlog is at its hard limit, and nothing can be written."
-          runbook: docs/runbook.md#the-backlog-is-growing
+          runbook: docs/troubleshooting.md#the-backlog-is-growing
       - alert: ShoalBacklogOld
         expr: max by (job, work) (shoal_backlog_age_seconds) > 300
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Commits have waited over five minutes for {{ $labels.work }}."
-          runbook: docs/runbook.md#the-backlog-is-growing
+          runbook: docs/troubleshooting.md#the-backlog-is-growing
   - name: shoal-retries
     rules:
       - alert: ShoalSearchesRetried
@@ -34,7 +34,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than one search in a hundred is told to retry."
-          runbook: docs/runbook.md#the-backlog-is-growing
+          runbook: docs/troubleshooting.md#the-backlog-is-growing
   - name: shoal-fencing
     rules:
       - alert: ShoalNodeFenced
@@ -42,34 +42,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node was fenced. `shoal status` says which, and why."
-          runbook: docs/runbook.md#a-node-was-fenced
+          runbook: docs/troubleshooting.md#a-node-was-fenced
       - alert: ShoalNodeWithoutLease
         expr: shoal_node_lease == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no lease, so all its operations wait."
-          runbook: docs/runbook.md#a-node-was-fenced
+          runbook: docs/troubleshooting.md#a-node-was-fenced
       - alert: ShoalLockStuck
         expr: max by (job) (shoal_lock_wait_seconds) > 30
         labels: {severity: warning}
         annotations:
           summary: "A node has waited over 30 s for a lock. `shoal status` says for whose."
-          runbook: docs/runbook.md#a-node-waits-for-a-lock
+          runbook: docs/troubleshooting.md#a-node-waits-for-a-lock
       - alert: ShoalNoLeader
         expr: max by (job) (shoal_leader or 0 * up{job=~"shoal.*"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No server leads."
-          runbook: docs/runbook.md#there-is-no-leader
+          runbook: docs/troubleshooting.md#there-is-no-leader
       - alert: ShoalProcessDown
         expr: up{job=~"shoal.*"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} doesn't answer."
-          runbook: docs/runbook.md#a-node-was-fenced
+          runbook: docs/troubleshooting.md#a-node-was-fenced
   - name: shoal-space
     rules:
       - alert: ShoalDiskDown
@@ -77,36 +77,36 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk at {{ $labels.disk }} doesn't read or flush, and every sync waits for it."
-          runbook: docs/runbook.md#a-disk-is-down
+          runbook: docs/troubleshooting.md#a-disk-is-down
       - alert: ShoalVolumeFilling
         expr: min by (job) (shoal_volume_free_bytes / shoal_volume_size_bytes) < 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The volume has {{ $value | humanizePercentage }} left."
-          runbook: docs/runbook.md#the-volume-is-full
+          runbook: docs/troubleshooting.md#the-volume-is-full
       - alert: ShoalVolumeFull
         expr: sum by (job) (increase(shoal_space_refusals_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Writes are failing for want of space."
-          runbook: docs/runbook.md#the-volume-is-full
+          runbook: docs/troubleshooting.md#the-volume-is-full
       - alert: ShoalStoreHostFilling
         expr: shoal_store_host_free_bytes / shoal_store_host_size_bytes < 0.1
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "The file system under {{ $labels.instance }} has {{ $value | humanizePercentage }} left. When it is full, the store stops."
-          runbook: docs/runbook.md#the-volume-is-full
+          runbook: docs/troubleshooting.md#the-volume-is-full
       - alert: ShoalDamage
         expr: sum by (job, kind) (increase(shoal_damage_total[1h])) > 0
         labels: {severity: critical}
         annotations:
           summary: "The leader has met damage: {{ $labels.kind }}."
-          runbook: docs/runbook.md#the-checker-finds-damage
+          runbook: docs/troubleshooting.md#the-checker-finds-damage
       - alert: ShoalFilesHeldUp
         expr: sum by (job) (shoal_damaged_blocks{state="waiting"}) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} blocks don't read right. Their files give errors until they do. `shoal status` and `shoal check` name them."
-          runbook: docs/runbook.md#a-block-doesnt-read-right
+          runbook: docs/troubleshooting.md#a-block-doesnt-read-right

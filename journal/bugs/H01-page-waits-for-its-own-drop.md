@@ -5,7 +5,7 @@
 **Cause.** After an outage the kernel takes open files to be endless, and the read of a last page waits until that size has fallen. That takes a look, and perhaps the lock. An append meanwhile had to drop the old last page before its size could be shown or its lock go.
 Unlike a revocation, that drop didn't go round the pages being read. So it waited for the page, which waited for the look or the lock, which waited for the drop.
 
-**Fix.** Every drop that a lock or a request waits for now goes round the pages whose read is waiting (`node/locks/promises/parts.rs`). They are read again afterwards. [The rule](../../docs/coherence.md#what-may-wait-for-what) is written down.
+**Fix.** Every drop that a lock or a request waits for now goes round the pages whose read is waiting (`node/locks/promises/parts.rs`). They are read again afterwards. [The rule](../../docs/internals/coherence.md#what-may-wait-for-what) is written down.
 
 The other way was for a page's read never to wait. But it would then have to fail, which is `SIGBUS`, or give zeros that could pass for data.
 

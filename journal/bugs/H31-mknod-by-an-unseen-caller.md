@@ -1,7 +1,7 @@
 # H31: `tar --xattrs` extracted no tagged file from outside the mount's PID namespace
 
 **How it showed.** In the profile `unseen` of [the check of the promises](../../tests/promises/RESULTS.md), every `mknod` of a regular file gave `EPERM`. GNU `tar --xattrs` makes each file that has attributes so.
-That breaks promises 52 and 70 wherever the node runs in a container and the programs don't. `7da9bc1` does the same, and [posix.md](../../docs/coherence.md#the-end-of-a-growing-file) admitted the error, but not what follows from it.
+That breaks promises 52 and 70 wherever the node runs in a container and the programs don't. `7da9bc1` does the same, and [posix.md](../../docs/internals/coherence.md#the-end-of-a-growing-file) admitted the error, but not what follows from it.
 
 **Cause.** It was refused on purpose (`fuse/mounted/setting.rs`). The answer carries a size, which the kernel takes in when its caller next runs, and [the node can't tell when that is](../decisions/107-an-answer-that-comes-late.md#knowing-that-an-unseen-caller-has-run).
 

@@ -1,7 +1,7 @@
 # H400: after one failed write-back, every new descriptor of the file fails its sync (open)
 
 **How it showed.** An independent check of the promises found it, in the profile `direct` with seed 257960. A direct read into a mapping took a lease on a busy disk, and a write-back failed, as in [L13](L13-read-into-mapping.md).
-A program then kept opening the file, writing and syncing, and each of its 16 `fsync` calls gave `EIO`, until the node was killed. Nothing was lost. [posix.md](../../docs/posix.md) says that a descriptor which is opened later fails only if no other has.
+A program then kept opening the file, writing and syncing, and each of its 16 `fsync` calls gave `EIO`, until the node was killed. Nothing was lost. [posix.md](../../docs/differences.md) says that a descriptor which is opened later fails only if no other has.
 
 **Cause.** `check_sync` in `fuse/fillers.rs` fails once for each handle, whenever that was opened. The note goes only when nobody on that node has the file open for reading.
 

@@ -1,7 +1,7 @@
 # K1 to K5: wrong answers that are the kernel's own
 
 No request reaches the daemon, or the protocol has no field for the answer. Nothing was changed for them. Each has a trial that runs its case of `limits.py`, and is expected to fail.
-Entries [69](../decisions/069-where-it-ends.md#the-platforms) and [114](../decisions/114-the-end-of-the-list.md#sizes-out-of-step) have the runs on libfuse's own example, and [posix.md](../../docs/posix.md#limits-of-the-platform) has the change to Linux that would end each.
+Entries [69](../decisions/069-where-it-ends.md#the-platforms) and [114](../decisions/114-the-end-of-the-list.md#sizes-out-of-step) have the runs on libfuse's own example, and [posix.md](../../docs/differences.md#limits-of-the-platform) has the change to Linux that would end each.
 
 | | Trial | How it shows | Why no daemon can mend it |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # L430: an append landed behind zeros, after its own node had made the file shorter
 
 **How it showed.** An independent tester of [W312](W312-stat-beside-own-truncation.md)'s fix found it, on one node with no fault. A program made a file longer, emptied it and appended, through a descriptor that only wrote, while another called `stat`.
-About one [unseen](../../docs/coherence.md#the-end-of-a-growing-file) `RWF_APPEND` in 3,000 landed at the former end. A write with `O_APPEND` landed right, but left its position there. Neither happened without the `stat`, or with the file open for reading.
+About one [unseen](../../docs/internals/coherence.md#the-end-of-a-growing-file) `RWF_APPEND` in 3,000 landed at the former end. A write with `O_APPEND` landed right, but left its position there. Neither happened without the `stat`, or with the file open for reading.
 
 **Cause.** The size that a `stat` forces on the kernel could land after a later truncation. W312's fix brought that about. A truncation waited for such sizes only if the file was open for reading (`keep_size` in `fuse/mounted/ends.rs`).
 And `write_in_place` trusts the kernel's size if no other node has had the file.

@@ -24,7 +24,7 @@ Whichever descriptor the call was on, `find` would show as much through that one
 A user's node doesn't refuse that user, who has its keys. Passing the descriptor over a socket was rejected: that fails from another network namespace.
 
 The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](S20-searches-pile-up.md) and [a busy mount](H28-busy-after-a-killed-search.md).
-Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../../docs/posix.md).
+Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../../docs/differences.md).
 
 An independent check of the descriptors, and of [H28](H28-busy-after-a-killed-search.md), ran their trials and read the code. It found no way round either.
 

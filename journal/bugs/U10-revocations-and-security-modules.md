@@ -4,7 +4,7 @@ A review of the documents raised these. None was run, and nothing refutes them.
 
 | Case | What is known | What a trial needs |
 |---|---|---|
-| Nodes never hear of revocations | [keys.md](../../docs/keys.md#limits) says so. The leader could send them | A process with a revoked key at a store's address, which itself hasn't heard |
+| Nodes never hear of revocations | [keys.md](../../docs/deploying.md#limits) says so. The leader could send them | A process with a revoked key at a store's address, which itself hasn't heard |
 | The guide copies the cluster's key, which can't be revoked, to every machine | Its step 2 does. Other keys can be issued only once the cluster runs | None: the guide should replace that key |
 | Searches ignore security modules | [security.md](../../docs/security.md) says so | A policy of SELinux or AppArmor, which would bind every test on the machine |
 | An unseen user 0 moves a directory that it may not write to | [S24](S24-root-without-capabilities.md) left it | Another node's swap between the kernel's check and the request |

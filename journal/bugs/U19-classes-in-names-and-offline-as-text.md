@@ -12,4 +12,4 @@
 
 **Cost.** A program that compares the column with `"true"` must change.
 
-**Not tried.** The review also suspected that a busy directory's time shows a change which is then lost. That `jq` rounds snapshots' inode numbers is in [snapshots.md](../../docs/snapshots.md).
+**Not tried.** The review also suspected that a busy directory's time shows a change which is then lost. That `jq` rounds snapshots' inode numbers is in [snapshots.md](../../docs/snapshots-and-backup.md).

@@ -41,4 +41,4 @@ files, and only ending the node stops those writes.
 ## What it costs
 
 `fcntl` locks end at any `close`, which a mount hears of only by `FLUSH`: one more request for each file. Descriptors from
-`O_CREAT | O_EXCL | O_WRONLY`, which is how files are ingested, are spared it. [posix.md](../../docs/posix.md) lists what that changes, and [112](112-six-small-wrong-answers.md#locks-and-a-close-that-isnt-heard) narrowed it.
+`O_CREAT | O_EXCL | O_WRONLY`, which is how files are ingested, are spared it. [posix.md](../../docs/differences.md) lists what that changes, and [112](112-six-small-wrong-answers.md#locks-and-a-close-that-isnt-heard) narrowed it.

@@ -90,6 +90,6 @@ No abort makes the kernel drop faster, and step 2 takes a thread for each file t
 | 3,000 | 3.6 | 3.8 | ended |
 | 10,000 | **5.0** | 4.1 | ended |
 
-The limits in [posix.md](../../docs/posix.md#mappings) are estimated from these. During a truncation the kernel sends no write-backs, so we can't hold them. If the lease is lost
+The limits in [posix.md](../../docs/differences.md#mappings) are estimated from these. During a truncation the kernel sends no write-backs, so we can't hold them. If the lease is lost
 the warden goes round or aborts; if not, clean pages behind dirty ones lag until the truncation returns. A node that is paused between its last look at the clock and its answer fills
 a page that a drop is already waiting for, and a reader can come between the two.

@@ -67,4 +67,4 @@ We kept the first. Nothing that a FUSE server can do waits for a reader between 
 
 A node that has lost its lease can't be waited for, and nothing makes its kernel ask, so those calls can stop at the old end until it is back. Taking a file lock waits for it to catch up, so P2 holds.
 The flags of a call through `io_uring` or AIO can't be read. Such an `RWF_APPEND` is now right after another node's append, but not during one. That needs the kernel to pass the flag on.
-`sendfile` can still give zeros, as above. [posix.md](../../docs/coherence.md#the-end-of-a-growing-file) has the smaller cases.
+`sendfile` can still give zeros, as above. [posix.md](../../docs/internals/coherence.md#the-end-of-a-growing-file) has the smaller cases.

@@ -2,7 +2,7 @@
 
 ## Damage and hostile input
 
-These were found by reading the code against [the table of damage](../../docs/damage.md), unless it says otherwise.
+These were found by reading the code against [the table of damage](../../docs/troubleshooting.md#damage), unless it says otherwise.
 
 - **A read that failed with `EIO` ended the leader, a recovery or the checker.** Only mismatches counted as damage. The
   volume now reads such a request a sector at a time, and gives zeros for the bad ones, which then fail their checksums.
@@ -50,7 +50,7 @@ One was found by reading, and has no test: **on Linux before 6.18, `syncfs` save
 
 ## Outside suites
 
-Both pjdfstests, `fsx`, `fio`, `dbench`, `stress-ng`, `rsync`, `tar` and `git` found nothing. These are from [xfstests](../../docs/conformance.md).
+Both pjdfstests, `fsx`, `fio`, `dbench`, `stress-ng`, `rsync`, `tar` and `git` found nothing. These are from [xfstests](../../docs/internals/conformance.md).
 
 - **A store through a mapping could undo a `write` to another byte of the page** (generic/346), on one node. The kernel drops a
   page before a direct write and after it; one faulted in between was written back whole, with the old bytes. In a tight race

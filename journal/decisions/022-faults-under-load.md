@@ -3,7 +3,7 @@
 ## The problem
 
 The simulation runs the real node, server and store, but not the kernel, FUSE, TCP or a real disk, and its model takes the cluster's
-word for which commit holds what. So an independent check listed the promises from the documents alone ([promises.md](../../docs/promises.md)),
+word for which commit holds what. So an independent check listed the promises from the documents alone ([promises.md](../../docs/guarantees.md)),
 and tests them from outside, with nothing but system calls on mounts: `shoal bench faults`.
 
 ## The choices
@@ -233,7 +233,7 @@ The counts are of rounds that then read the old bytes.
 | Is paused or killed, with 1,000 faults or more waiting on *another* file | ee73306, 3 of 3 | for good | 054aef8 | 0 of 4 |
 | Is paused, with 400 or 2,000 faults waiting on both sides of the page | 054aef8, 2 of 2; with 100, 0 of 1 | 1.8 s; over 2.4 s | **nothing** | |
 
-The last is the time that the warden takes to go round each waiting page, on a saturated machine. [posix.md](../../docs/posix.md#mappings) now gives it as a limit.
+The last is the time that the warden takes to go round each waiting page, on a saturated machine. [posix.md](../../docs/differences.md#mappings) now gives it as a limit.
 Each trial came from reading the code near the previous fix, and each look found another, so there may well be more.
 
 **The earlier fixes held,** on 054aef8 as on the first code that each was tried on.
@@ -314,7 +314,7 @@ New ones append to two files from every node, with `O_APPEND` and `RWF_APPEND`, 
 | Reads of the mapping; **those that missed another node's `msync`** | 7,970; 68 | 15,605; 40 | 16,877; 41 |
 | The latest of them, after the `msync` | 0.5 s | 0.6 s | 1.1 s |
 
-- Every stale read of the mapping was on a node that was itself storing to that file, which is [a documented limit](../../docs/posix.md#mappings). No `read` was stale.
+- Every stale read of the mapping was on a node that was itself storing to that file, which is [a documented limit](../../docs/differences.md#mappings). No `read` was stale.
 - **A descriptor on a dead mount gives `sendfile` the old end of the file, and no error,** for as long as it is open. Each case began as its node was stopped with SIGTERM. posix.md didn't say so, and now does.
 - The first run's client asked too much, and 93 of its calls came back short. It took the end from an `fstat` on another node, which can show an append that hasn't yet returned. The later runs try both that end and one that is sure.
   On a live mount only the first was ever short.
@@ -327,7 +327,7 @@ No run here lost a lease with much mapped or dirty, so none came near the warden
 ## A trial that a second check refused
 
 The trial of appends and `sendfile` on six nodes first had 93 short calls, and was then run again with another bound. A second independent check would not accept that. The first bound did ask for more than
-[posix.md](../../docs/coherence.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
+[posix.md](../../docs/internals/coherence.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
 exactly where they ended. And the workload changed: an `fstat` was added, and three nodes stored through a mapping instead of six. That run had 3,361 short calls, all on mounts that had been stopped.
 
 So the first workload and seed ran again on 74786a1. Each follower also noted its kernel's size at every turn, which sends no request, and that was held against the true end of every append that had returned, synced or not, and is in the final file.
@@ -341,7 +341,7 @@ An independent check accepted the workload and the bound. It refused our first r
 | `sendfile`s short of a returned append; short only of what `fstat` had shown | 4; 28 | 0; 13 |
 | Reads of the mapping; **those that missed another node's `msync`** | 7,326; **45** | 7,166; **67** |
 
-Sizes were behind only where [posix.md](../../docs/coherence.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**
+Sizes were behind only where [posix.md](../../docs/internals/coherence.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**
 
 ## `5da37e94`
 

@@ -88,7 +88,7 @@ Each was compared with what it first meant, by somebody who wrote neither versio
 that the next call looks it up. That would tear a directory from under working directories and mounts. Merely expiring the name
 (`FUSE_EXPIRE_ONLY`) doesn't, but as we understand the kernel, a lookup in flight then renews it, so it would only make the refusal rarer. Waiting for
 the name to run out is sound, but costs up to a second and needs recalls to say why they come. None of these helps an open descriptor or the
-mount's root. It is now among the limits in [promises.md](../../docs/promises.md).
+mount's root. It is now among the limits in [promises.md](../../docs/guarantees.md).
 
 **`a_refusal_waits_for_the_holder_to_hear_of_a_close` failed once under load, and the test was wrong.** `SIGSTOP` wakes one thread, and the rest run on
 until that one has had a turn. Meanwhile the holder could hear of the close, so the lock was rightly granted at once, and the test looked in vain

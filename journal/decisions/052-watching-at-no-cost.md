@@ -40,7 +40,7 @@ the counts again. Offered 3,000 files a second, `top` showed 2,930 to 2,950 in t
 ## Both sides say why
 
 The leader knows only that a node was silent, and whether anybody needed its locks. Only the node can tell a pause from a partition: its own
-timer fired late, or it ran and wasn't answered. So each logs its half, and the [runbook](../../docs/runbook.md) puts them together.
+timer fired late, or it ran and wasn't answered. So each logs its half, and the [runbook](../../docs/troubleshooting.md) puts them together.
 Pacing comes and goes with every merge, so a condition is logged when it begins, and again when it has been over for five seconds.
 
 Members' names are in the status and the log, and never in a label. A thousand nodes then make no more series at the leader than one does.

@@ -3,14 +3,14 @@
 ## The problem
 
 Each check of the kernel's cache had found another race, and each had been patched or listed as a limit. The list didn't say which were ours. The rule now is that a wrong answer is the platform's only if the kernel gives it by
-itself, libfuse's `passthrough_ll` gives it too, and no daemon could prevent it or turn it into an error. We went once through [posix.md](../../docs/posix.md) and the limits of P2.
+itself, libfuse's `passthrough_ll` gives it too, and no daemon could prevent it or turn it into an error. We went once through [posix.md](../../docs/differences.md) and the limits of P2.
 
 | Outcome | |
 |---|---|
 | Mended ([67](067-one-rule-for-mapped-pages.md), [68](068-a-size-that-is-out-of-date.md)) | Pages that lagged behind a write-back or a truncation. Stores that undid writes. Atomic instructions, and SQLite's WAL. Dirty pages in a failover. False ends on dead mounts, on nodes without a lease, and on mounts that root didn't make |
 | Refused | Unseen `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel's own truncation. Stores behind a fence |
 | Errors already | `ESTALE` for nameless files behind a fence, and in racing moves. `EPERM` for a new owner on a paused node. `EDEADLK` for description locks |
-| The platform's | [Nine](../../docs/posix.md#limits-of-the-platform), two of them new |
+| The platform's | [Nine](../../docs/differences.md#limits-of-the-platform), two of them new |
 | **Neither, at first** | A late warden, three narrow false ends, and busy directories' times. [97](097-work-with-a-bound.md) and [98](098-no-false-end.md) took those up, and [this is left](../../docs/known-issues.md) |
 
 ## The platform's
@@ -49,7 +49,7 @@ A node that has its lease isn't affected, since its recall waits for the drop.
 
 A daemon that kept nothing in the kernel could prevent it, so it isn't the platform's, and stayed listed as ours. [108](108-a-mode-that-the-kernel-is-seen-to-have.md) has since mended it.
 
-**Flipped bits in both copies of the last batch** ([damage.md](../../docs/damage.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
+**Flipped bits in both copies of the last batch** ([damage.md](../../docs/troubleshooting.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
 Comparing the copies doesn't do: a power loss can tear each in a different place, and refusing that would keep a sound volume from starting. It has since been [mended](110-rot-or-a-torn-write.md).
 
 ## Whether this kernel has the fix for `sendfile`

@@ -41,4 +41,4 @@ The first two came of one mistake: a B+tree's page doesn't own its bounds; its p
 - The catalog can't judge the ledger of a shard with damage. It books the difference, which must be zero once the damage has passed.
 - Blocked keys can spread over a neighbour's emptied range, as above. They wait, and aren't lost.
 
-[docs/damage.md](../../docs/damage.md) has the rules and all the limits.
+[docs/damage.md](../../docs/troubleshooting.md#damage) has the rules and all the limits.

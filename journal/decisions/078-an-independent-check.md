@@ -68,7 +68,7 @@ Only the last was built (`fuse/kept_modes.rs`), and its cost wasn't measured. It
 
 ## What else it showed
 
-- A running node or server that meets a rolled-back store exits, and doesn't wait for the true one. That is safe, but no document said so. [promises.md](../../docs/promises.md) now does.
+- A running node or server that meets a rolled-back store exits, and doesn't wait for the true one. That is safe, but no document said so. [promises.md](../../docs/guarantees.md) now does.
 - One rule of the judge was wrong. It took any later sync as proof that a mount had outlived an error, but a sync with nothing to save succeeded in the 10 ms between two failed searches and their node's end.
   An error is now wrong if its mount makes a kept change afterwards, or syncs more than 0.1 s later. The same record was judged again, and nothing was run again.
 
@@ -105,7 +105,7 @@ A commit needs free space in pieces of 260 KiB, and files also take the large pi
 At one refusal the pool had 179 MB in 1,927 pieces, of which 13 MB were large, and those were the reserve's. A build from before shards did the same within 130 s with no faults, so it is old.
 
 **It is not mended,** because the allocator was not to be changed in the last minutes. Two ways are open, and neither was built: let files take fragments first once large pieces are scarce,
-or let any commit use small pieces, as a deletion on a full volume does. [posix.md](../../docs/posix.md#space) stated the limit. [Entry 109](109-space-in-fragments.md) has since removed it.
+or let any commit use small pieces, as a deletion on a full volume does. [posix.md](../../docs/differences.md#space) stated the limit. [Entry 109](109-space-in-fragments.md) has since removed it.
 
 ## What it doesn't cover
 

@@ -73,4 +73,4 @@ A minute of `shoal bench faults --via preload` on four nodes was clean: 46 fault
 
 We didn't time this. A mount with no rings pays a counter and a few tests of an empty list for each operation, and has no more threads. With rings, each of its operations shuts and opens those that have leases.
 If a call that was allowed can't be applied after all, that is our bug, and the node ends as one that has lost changes does.
-[What a program can still tell](../../docs/run.md#how-a-program-can-tell) is in the guide. The worst is that a raw system call on a placeholder fails.
+[What a program can still tell](../../docs/fast-ingest.md#how-a-program-can-tell) is in the guide. The worst is that a raw system call on a placeholder fails.

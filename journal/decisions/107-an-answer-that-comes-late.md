@@ -36,7 +36,7 @@ So did its `mknod` of a regular file, [until the mount kept that inode itself](.
 
 An answer that has been sent can't be taken back, not even by ending the connection. Raising the size again afterwards leaves a gap, in which the caller itself can read. So the caller must run *first*.
 The list of open files now has each one's last setter. The warden sees to it that its request [has been answered](#an-answer-that-hasnt-been-sent), if the node was about to. Then it lends it real-time priority 98, until it sleeps or has run for a millisecond.
-What starves it even so would starve the warden, which is a [limit of the platform](../../docs/posix.md#limits-of-the-platform) already.
+What starves it even so would starve the warden, which is a [limit of the platform](../../docs/differences.md#limits-of-the-platform) already.
 
 A priority-inheriting futex would have spared us restoring the caller's own priority. But the lender must run to end the loan, and on one processor a busy borrower of equal priority would never let it.
 

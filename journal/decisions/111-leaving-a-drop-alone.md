@@ -5,7 +5,7 @@
 `many_stores_outlast_six_seconds_with_no_leader` failed once on a busy machine, and its log wasn't kept. We first guessed that ordinary load starves the warden. It doesn't: 32 runs beside 12 to 60 busy loops on four cores all passed,
 since the warden and the node run ahead of ordinary work. What competes with them is other clusters. Seven copies of the test, at once on one core with `taskset` and one busy loop, failed four times.
 
-Each of those sweeps had passed its deadline, and so the warden ended the mount. That is loud, and gives no wrong answer. But it loses unsynced stores in an outage that [should cost no mount](../../docs/promises.md#what-everything-rests-on), so it is a fault of ours.
+Each of those sweeps had passed its deadline, and so the warden ended the mount. That is loud, and gives no wrong answer. But it loses unsynced stores in an outage that [should cost no mount](../../docs/guarantees.md#what-everything-rests-on), so it is a fault of ours.
 
 The sweep ([16](016-what-the-kernel-keeps-for-ever.md)) took any drop that slept for stuck. A drop sleeps once for each dirty page, even when the node answers at once. So it went round drops that were about to finish, with a new thread for each part,
 and those threads took the processor from the node that they were waiting for.

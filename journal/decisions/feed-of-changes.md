@@ -47,7 +47,7 @@ A stalled reader could have held up live reads in the same way. Now all reading 
 
 ## Measured
 
-By `bench/changes.py` on 100 million files, with a development build, and the whole cluster on three cores of a crowded machine. [The manual](../../docs/changes.md#how-fast) has the figures.
+By `bench/changes.py` on 100 million files, with a development build, and the whole cluster on three cores of a crowded machine. [The manual](../../docs/snapshots-and-backup.md#how-fast) has the figures.
 A million changes spread evenly rewrite nearly every leaf of inodes, so that is close to reading both volumes, in one thread.
 
 Beside a writer of 80,000 files a second on those cores, with a round each 500 ms, a synced match took 0.45 s and at worst 0.92 s of 20, and an unsynced one 1.5 s and at worst **2.15 s**.

@@ -75,7 +75,7 @@ On an idle 32-core virtual machine with the store in memory, by `bench/snapshots
 | 100, and one replaced each second | 32,696; 34,616; 34,631 | 32 and 41; 30 and 36; 29 and 36 ms |
 
 No cost shows. But that is far below the peak of library nodes, where an image has more runs in it, and **the peak wasn't measured**. Beside two library nodes on a crowded machine, at 56,000 files a second, `create` took 33 ms.
-[The manual](../../docs/snapshots.md#how-fast) has the figures for 100 million files. On the crowded machine a large file took 1.7 s from a snapshot against 0.6 s live, probably because it goes through the kernel's cache in short requests.
+[The manual](../../docs/snapshots-and-backup.md#how-fast) has the figures for 100 million files. On the crowded machine a large file took 1.7 s from a snapshot against 0.6 s live, probably because it goes through the kernel's cache in short requests.
 
 ## What it costs, and what is left
 

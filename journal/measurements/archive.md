@@ -103,7 +103,7 @@ There were two runs of 240 mounts, each on a full volume of its own. The one at 
 
     shoal bench ingest --mounts M... --secs 1920 --rate 150000 --json    # on ten machines
 
-That takes [more flags](../../docs/benchmarks.md#the-main-job-on-several-machines). At the time, each machine retagged and was owed only its own files.
+That takes [more flags](../../docs/internals/benchmarks.md#the-main-job-on-several-machines). At the time, each machine retagged and was owed only its own files.
 
 A second fill, on `ce33622` from four machines, made 3 billion files in 42 minutes, and none of its 44,000 searches was wrong. The job ran on `ee73306`, built without link-time optimisation, with
 `server_threads=7`. **In the third minute we restarted the leader with `merge_parts=64`,** because [rounds were running late](../decisions/058-why-merging-grew-dearer.md#the-options); the longest sync then took a second.

@@ -1,6 +1,6 @@
 # Earlier and longer runs of outside suites
 
-[The manual](../../docs/conformance.md) has the method.
+[The manual](../../docs/internals/conformance.md) has the method.
 
 ## xfstests
 

@@ -18,7 +18,7 @@ The next four sections are the latest here. The rest was measured before the mai
 
 Default settings, and the build of "Have the node read the index itself in the Python test of searches that are cut short", or one from the hour before it. Each figure is one run. Misses are bold.
 *Separate machines* are virtual ones, whose hosts withheld up to a third of their time now and then: servers and clients of 8 cores, a round trip of 2 ms, and no link-time optimisation.
-[running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has their commands, and [the journal](../decisions/086-the-bottlenecks-after-shards.md) each bottleneck in turn.
+[running.md](../../docs/internals/benchmarks.md#the-main-job-on-several-machines) has their commands, and [the journal](../decisions/086-the-bottlenecks-after-shards.md) each bottleneck in turn.
 
 | Work | Before | Target | Measured |
 |---|---|---|---|
@@ -44,7 +44,7 @@ Run alternately for 20 s on one machine that ran nothing else, with 240 nodes an
 | `d0aa2b6` | 729,000; 727,000; 769,000 | 178; 170; 204 ms | 643; 646; 647 ms | 3.4; 3.4; 3.6 s |
 | By mount: `b80757e` | 70,600; 68,700; 75,200 | 124; 108; 119 ms | 68; 69; 67 ms | 3.6; 3.7; 3.6 s |
 | `d0aa2b6` | 67,600; 68,500; 76,300 | 44; 44; 40 ms | 72; 69; 67 ms | 3.2; 3.3; 3.1 s |
-| By [`shoal run`](../../docs/run.md), one run of `d0aa2b6` | 285,000, and 343,000 at the end | 124 ms | 194 ms | 3.3 s |
+| By [`shoal run`](../../docs/fast-ingest.md), one run of `d0aa2b6` | 285,000, and 343,000 at the end | 124 ms | 194 ms | 3.3 s |
 
 The ratios of the medians are 1.50 by library and 0.97 by mount. On another machine an earlier build made 877,000 to 897,000 by library, against 487,000 to 521,000 for `b80757e`.
 That is a ratio of 1.73. Run alternately for 15 s without link-time optimisation, that earlier build (`59540a7`) made 415,000, 626,000 and 617,000, and `cdfc5aa` 582,000, 590,000 and 531,000.
@@ -193,7 +193,7 @@ Journal entries [30](../decisions/030-the-first-bottlenecks.md) to [39](../decis
 ## On separate machines
 
 Virtual machines: 12 stores of two cores, five servers of eight, and 10 to 24 machines for the nodes. They differ in speed by up to a factor of two, and a bare round trip takes 2 to 3 ms.
-Each figure is one run, on default settings, of "Ping only a silent lock server…" or a build from the half hour before it. No answer was wrong. [running.md](../../docs/benchmarks.md#the-main-job-on-several-machines) has the commands.
+Each figure is one run, on default settings, of "Ping only a silent lock server…" or a build from the half hour before it. No answer was wrong. [running.md](../../docs/internals/benchmarks.md#the-main-job-on-several-machines) has the commands.
 
 | Work | Target | Measured | In the way |
 |---|---|---|---|
@@ -350,4 +350,4 @@ The largest volume really reached had 3.7 billion files, in [an earlier try at t
 ## Priorities
 
 Where it is allowed, the threads that renew leases and pass on replies, and a server's merging, run at real-time
-priorities 1 to 3. So do the first hits of a node's exact searches, for a tenth of a core at most. To forbid it, run without `CAP_SYS_NICE`, which also costs a mount [its writable shared mappings](../../docs/posix.md#mappings).
+priorities 1 to 3. So do the first hits of a node's exact searches, for a tenth of a core at most. To forbid it, run without `CAP_SYS_NICE`, which also costs a mount [its writable shared mappings](../../docs/differences.md#mappings).

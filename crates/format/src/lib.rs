@@ -1,7 +1,7 @@
 //! What is on the disk and on the wire. No I/O happens here.
 //!
 //! Everything that decodes takes untrusted bytes: it returns [`Malformed`], and never panics or
-//! allocates more than a small multiple of its input. `docs/format.md` is this crate in prose.
+//! allocates more than a small multiple of its input. `docs/internals/format.md` is this crate in prose.
 
 pub mod accounts;
 pub mod block;

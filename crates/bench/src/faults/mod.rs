@@ -3,7 +3,7 @@
 //! Each node has a [`worker`] process, whose [`client`]s make [`calls`] and keep a [`record`] of them.
 //! The [`nemesis`] chooses faults, which the [`keeper`] and the [`firewall`] carry out. When they stop,
 //! every node must sync. Then everything is killed at once and restarted, all that was ever written is
-//! read back, and the [`judge`] checks the whole record. `docs/promises.md` says what is checked.
+//! read back, and the [`judge`] checks the whole record. `docs/guarantees.md` says what is checked.
 
 mod args;
 mod calls;

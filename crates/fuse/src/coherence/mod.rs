@@ -1,4 +1,4 @@
-//! What the kernel keeps without asking, and how each kind is kept true. `docs/coherence.md` has the rules.
+//! What the kernel keeps without asking, and how each kind is kept true. `docs/internals/coherence.md` has the rules.
 
 pub mod attrs;
 pub mod coalesce;

@@ -94,7 +94,7 @@ fn prometheus_scrapes_every_process_and_its_alerts_see_real_trouble() {
     let exported = String::from_iter(series.iter().map(|series| series["metric"]["__name__"].to_string()));
     let (exported, dashboard) = (names_in(&exported), read("monitoring/dashboard.json"));
     assert_eq!(exported, names_in(&read("docs/monitoring.md")));
-    for text in [&dashboard, &read("monitoring/alerts.yml"), &read("docs/runbook.md")] {
+    for text in [&dashboard, &read("monitoring/alerts.yml"), &read("docs/troubleshooting.md")] {
         assert_eq!(Vec::from_iter(names_in(text).difference(&exported)), [&""; 0]);
     }
     // A panel that names a wrong label would be as empty as one that names a wrong metric.
@@ -130,11 +130,11 @@ fn the_alerts_pass_their_own_tests_and_each_has_its_place_in_the_runbook() {
         "cd {ROOT}/monitoring; promtool check rules --lint-fatal alerts.yml; promtool test rules alerts.test.yml"
     ));
     let [alerts, tests, runbook] =
-        ["monitoring/alerts.yml", "monitoring/alerts.test.yml", "docs/runbook.md"].map(read);
+        ["monitoring/alerts.yml", "monitoring/alerts.test.yml", "docs/troubleshooting.md"].map(read);
     let after = |label| alerts.lines().filter_map(move |line| Some(line.split_once(label)?.1));
     after("- alert: ").for_each(|alert| assert!(tests.contains(alert) && runbook.contains(alert), "{alert}"));
     let headings = runbook.to_lowercase().replace(' ', "-").replace('\'', "");
-    after("runbook.md#").for_each(|anchor| assert!(headings.contains(&format!("##-{anchor}\n")), "{anchor}"));
+    after("troubleshooting.md#").for_each(|anchor| assert!(headings.contains(&format!("##-{anchor}\n")), "{anchor}"));
 }
 
 #[test]
