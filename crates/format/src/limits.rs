@@ -9,9 +9,9 @@ pub const OLDEST_FORMAT: u32 = 7;
 pub const QUIET_BEFORE_UPGRADE: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The version of all messages between processes. It also rises with each new feature: see [`crate::release`].
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 18;
 /// The oldest that is still spoken, which is that of the last release. None before 16 works with another.
-pub const OLDEST_PROTOCOL: u32 = 16;
+pub const OLDEST_PROTOCOL: u32 = 17;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.

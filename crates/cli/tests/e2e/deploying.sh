@@ -29,7 +29,7 @@ for machine in a b c d; do
     # Images for containers leave out manuals, and indexing them is slow.
     rm -f "$root"/etc/dpkg/dpkg.cfg.d/* "$root/var/lib/man-db/auto-update"
     : > "$root/etc/fstab"
-    cp "$deb" "$root/root/shoal_0.3.0_amd64.deb"
+    cp "$deb" "$root/root/shoal_0.4.0_amd64.deb"
 done
 trap '[ $? = 0 ] || tail -n 20 "$top"/?/var/log/shoal/* >&2' EXIT
 
@@ -103,7 +103,7 @@ after() {
         'a# shoal check') [[ $2 == *'3 files'*clean* ]]; new_disk_has_data; keep_things_beside_the_notes ;;
         'a# dpkg --purge '*) check_only_notes_went ;;
         'd# dpkg --purge '*)
-            [ "$(cd "$top/d.upper" && find . -path '*shoal*' -type f ! -path './srv/*' ! -path './etc/shoal/keys/*')" = "./root/shoal_0.3.0_amd64.deb" ] ;;
+            [ "$(cd "$top/d.upper" && find . -path '*shoal*' -type f ! -path './srv/*' ! -path './etc/shoal/keys/*')" = "./root/shoal_0.4.0_amd64.deb" ] ;;
         *) return 0 ;;
     esac
     checked=$((checked + 1))
