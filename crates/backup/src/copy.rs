@@ -5,16 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::fs::{CWD, FileType, Mode, SeekFrom};
 use rustix::io::Errno;
 use shoal_format::Ino;
 
@@ -26,10 +25,6 @@ use crate::source::paths_of;
 use crate::staging::Staging;
 use crate::tree::{Entry, Place, Tree, depth, split};
 use crate::{Backup, Progress, about};
-
-const PIECE: u64 = 1 << 20;
-/// No smaller file is asked where its holes are.
-const SECTOR: u64 = shoal_format::limits::SECTOR;
 
 pub struct Copier<'a> {
     pub original: Tree,
@@ -278,104 +273,20 @@ impl<'a> Copier<'a> {
         finished
     }
 
-    /// With no attributes yet.
-    fn create(&self, place: &Place, original: &Entry) -> io::Result<Entry> {
-        let status = &original.status;
-        match FileType::from_raw_mode(status.mode()) {
-            FileType::Symlink => rustix::fs::symlink(original.target()?, place.path())?,
-            other => rustix::fs::mknodat(CWD, place.path(), other, Mode::empty(), status.rdev())?,
-        }
-        let copy = place.entry()?;
-        let is_new = copy.status.is_symlink() || (copy.status.mode() & 0o7777, copy.status.size()) == (0, 0);
-        if !is_new || copy.status.file_type() != status.file_type() || copy.status.nlink() != 1 {
-            return Err(io::Error::other("another program has replaced it"));
-        }
-        if status.is_file() && status.size() > 0 {
-            // Half of a file would only take the room that others need.
-            self.fill(&copy, original).inspect_err(|_| _ = place.remove())?;
-        }
-        self.progress.files.fetch_add(1, Relaxed);
-        Ok(copy)
-    }
-
-    fn fill(&self, copy: &Entry, original: &Entry) -> io::Result<()> {
-        let file = File::options().write(true).open(copy.path())?;
-        // A released file's holes read as data. Its sectors of zeros become holes, as they do when it is staged.
-        let may_have_holes = original.status.blocks() * 512 < original.status.size();
-        let is_data = |sector: &[u8]| !may_have_holes || sector.iter().any(|byte| *byte != 0);
-        self.each_piece(&File::open(original.path())?, original.status.size(), |offset, piece| {
-            self.progress.bytes.fetch_add(piece.len() as u64, Relaxed);
-            let mut from = 0;
-            for run in Vec::from_iter(piece.chunks(SECTOR as usize).map(is_data)).chunk_by(bool::eq) {
-                let to = piece.len().min(from + run.len() * SECTOR as usize);
-                if run[0] {
-                    file.write_all_at(&piece[from..to], offset + from as u64)?;
-                }
-                from = to;
-            }
-            Ok(true)
-        })?;
-        file.set_len(original.status.size())
-    }
-
     pub fn is_equal(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
         Ok(copy.lacked_attribute(original)?.is_none() && self.has_contents_of(copy, original)?)
     }
 
     /// Equal sizes and times prove nothing, since programs can set those.
     pub fn has_contents_of(&self, copy: &Entry, original: &Entry) -> io::Result<bool> {
-        if copy.outline() != original.outline() {
-            return Ok(false);
-        } else if copy.status.is_symlink() {
-            return Ok(copy.target()? == original.target()?);
-        } else if !copy.status.is_file() || self.marker.vouches_for(copy) {
-            return Ok(true);
-        }
-        let files = [File::open(original.path())?, File::open(copy.path())?];
-        let is_in = |part, whole| self.is_data_in(part, copy.status.size(), whole);
-        let has_holes = rustix::fs::seek(&files[0], SeekFrom::Hole(0)) != Ok(copy.status.size());
-        Ok(is_in(&files[0], &files[1])? && (!has_holes || is_in(&files[1], &files[0])?))
+        copy.has_contents_of(original, || self.marker.vouches_for(copy), self.progress)
     }
 
-    /// Whether one regular file has all the data of another, at the same offsets. The other's holes don't count.
     pub fn has_data_of(&self, whole: &Entry, part: &Entry) -> io::Result<bool> {
-        let size = part.status.size();
-        Ok(size <= whole.status.size()
-            && self.is_data_in(&File::open(part.path())?, size, &File::open(whole.path())?)?)
+        whole.has_data_of(part, self.progress)
     }
 
-    fn is_data_in(&self, part: &File, size: u64, whole: &File) -> io::Result<bool> {
-        self.each_piece(part, size, |offset, piece| {
-            let mut same = vec![0; piece.len()];
-            whole.read_exact_at(&mut same, offset).map(|()| same == piece)
-        })
-    }
-
-    /// Shows `visit` all but the holes, for as long as it says true, and gives what it said last.
-    fn each_piece(
-        &self,
-        file: &File,
-        size: u64,
-        mut visit: impl FnMut(u64, &[u8]) -> io::Result<bool>,
-    ) -> io::Result<bool> {
-        let (mut offset, mut end, mut buffer) =
-            (0, if size <= SECTOR { size } else { 0 }, vec![0; size.min(PIECE) as usize]);
-        while offset < size {
-            self.check_cancelled()?;
-            if offset == end {
-                offset = match rustix::fs::seek(file, SeekFrom::Data(offset)) {
-                    Err(Errno::NXIO) => break,
-                    found => found?,
-                };
-                end = rustix::fs::seek(file, SeekFrom::Hole(offset))?;
-            }
-            let piece = &mut buffer[..end.min(size).saturating_sub(offset).min(PIECE) as usize];
-            file.read_exact_at(piece, offset)?;
-            if !visit(offset, piece)? {
-                return Ok(false);
-            }
-            offset += piece.len() as u64;
-        }
-        Ok(true)
+    fn create(&self, place: &Place, original: &Entry) -> io::Result<Entry> {
+        place.create(original, self.progress)
     }
 }

@@ -6,7 +6,6 @@
 //!
 //! No one file stops a run. Those that can't be copied, or mustn't be removed, are named and remembered (`exceptions`).
 
-mod attributes;
 mod complaints;
 mod copy;
 mod exceptions;
@@ -19,7 +18,6 @@ mod run;
 mod source;
 mod staging;
 mod survey;
-mod tree;
 mod update;
 mod whole;
 
@@ -27,8 +25,9 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+
+pub use shoal_files::Progress;
+use shoal_files::tree;
 
 use crate::marker::Marker;
 use crate::run::Backup;
@@ -47,23 +46,6 @@ pub struct Options {
     pub quick: bool,
     /// Compare all of an earlier backup with the fresh snapshot, and remove or replace whatever differs.
     pub repair: bool,
-}
-
-#[derive(Default)]
-pub struct Progress {
-    /// The names that have been looked at.
-    pub seen: AtomicU64,
-    /// The files that have been copied, and their data.
-    pub files: AtomicU64,
-    pub bytes: AtomicU64,
-    /// Setting this interrupts the backup.
-    pub is_cancelled: AtomicBool,
-}
-
-impl Progress {
-    fn check_cancelled(&self) -> io::Result<()> {
-        if self.is_cancelled.load(Relaxed) { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
-    }
 }
 
 /// Gives the name of the snapshot that `dest` is now equal to, on its disk.

@@ -18,7 +18,7 @@ use crate::source::{Identity, Source, is_home};
 use crate::tree::{Entry, Time, Tree};
 
 /// Only root can see or set it.
-pub const XATTR: &str = "trusted.shoal.backup";
+pub const XATTR: &str = shoal_files::attributes::BACKUP_MARKER;
 /// What was copied in this time before an interruption is compared again.
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// An attribute has little room.

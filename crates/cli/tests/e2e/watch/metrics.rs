@@ -134,7 +134,8 @@ fn the_alerts_pass_their_own_tests_and_each_has_its_place_in_the_runbook() {
     let after = |label| alerts.lines().filter_map(move |line| Some(line.split_once(label)?.1));
     after("- alert: ").for_each(|alert| assert!(tests.contains(alert) && runbook.contains(alert), "{alert}"));
     let headings = runbook.to_lowercase().replace(' ', "-").replace('\'', "");
-    after("troubleshooting.md#").for_each(|anchor| assert!(headings.contains(&format!("##-{anchor}\n")), "{anchor}"));
+    after("troubleshooting.md#")
+        .for_each(|anchor| assert!(headings.contains(&format!("##-{anchor}\n")), "{anchor}"));
 }
 
 #[test]

@@ -12,15 +12,16 @@ use rustix::fs::{AtFlags, CWD, IFlags, Timespec, Timestamps, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 
-use crate::marker;
 use crate::tree::Entry;
 
+/// On the top of a backup. It describes that directory, and no copy of it.
+pub const BACKUP_MARKER: &str = "trusted.shoal.backup";
 const ACL: &[u8] = b"system.posix_acl_access";
 /// Stands for the immutable flag, which would keep the copy from being moved, replaced or removed.
 const IMMUTABLE: &[u8] = b"trusted.shoal.immutable";
 /// The destination has its own. XFS shows each ACL a second time, in its own form.
 const UNCOPIED_XATTRS: [&[u8]; 4] =
-    [marker::XATTR.as_bytes(), b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
+    [BACKUP_MARKER.as_bytes(), b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
 /// For the longest attribute, and what a file system sets aside while it stores one.
 const AMPLE_BYTES: u64 = 1 << 20;
 
