@@ -191,7 +191,7 @@ impl Volume {
         self.members().map(|member| &member.disk)
     }
 
-    /// Of the disks that are open: see [`Disk::progress`].
+    /// Of the disks that are open: see [`Lineage::progress`](crate::Lineage::progress).
     pub fn progress(&self) -> Vec<Progress> {
         self.disks().map(|disk| disk.progress()).collect()
     }

@@ -7,11 +7,14 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result, Written};
+use shoal_disk::{Access, Device, Disk, Error, Fencing, Io, Lead, Lineage, Progress, Result, Told, Written};
 use shoal_env::Env;
-use shoal_format::reservation::Unwelcome;
-use shoal_format::superblock::Signpost;
-use shoal_format::witness::{Fork, Phase, Report, RollCall};
+use shoal_format::machine_keys::KeyId;
+use shoal_format::note::Note;
+use shoal_format::release::Release;
+use shoal_format::reservation::{HostRoom, Unwelcome};
+use shoal_format::superblock::{Label, Signpost};
+use shoal_format::witness::{Claim, Fork, Phase, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 
 use crate::attendance::Attendance;
@@ -70,37 +73,13 @@ impl Device for Offline {
 }
 
 #[async_trait]
-impl Disk for Offline {
+impl Io for Offline {
     fn name(&self) -> &str {
         &self.name
     }
 
     fn failure(&self) -> Option<Error> {
         self.state.rolled_back.then(|| self.failed(Unwelcome::RolledBack))
-    }
-
-    fn progress(&self) -> Progress {
-        self.state.past.now
-    }
-
-    async fn has_reached(&self, progress: Progress) -> Result<bool> {
-        Ok(self.state.past.has_reached(progress))
-    }
-
-    fn copy(&self) -> Option<Fork> {
-        self.state.copy.clone()
-    }
-
-    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
-        Ok(Attendance::new(Phase::Vouching, 0, self.env.now()).call(&self.state, self.env.now()))
-    }
-
-    fn written(&self) -> Option<Written> {
-        *self.written.lock()
-    }
-
-    fn hear(&self, written: Written) {
-        written.add_to(&mut self.written.lock());
     }
 
     fn size(&self) -> u64 {
@@ -127,16 +106,121 @@ impl Disk for Offline {
         Ok(())
     }
 
-    async fn lead(&self) -> Result<Lead> {
-        Ok(self.state.lead.clone())
-    }
-
     async fn write(&self, _: u64, _: Bytes) -> Result<()> {
         self.refuse()
     }
 
     async fn discard(&self, _: u64, _: u64) -> Result<()> {
         self.refuse()
+    }
+
+    fn size_for_volume(&self) -> u64 {
+        self.size()
+    }
+
+    fn release(&self) -> Option<Release> {
+        None
+    }
+
+    async fn until_unclogged(&self) {}
+
+    async fn host_room(&self) -> Result<Option<HostRoom>> {
+        Ok(None)
+    }
+
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        None
+    }
+}
+
+#[async_trait]
+impl Lineage for Offline {
+    fn progress(&self) -> Progress {
+        self.state.past.now
+    }
+
+    async fn has_reached(&self, progress: Progress) -> Result<bool> {
+        Ok(self.state.past.has_reached(progress))
+    }
+
+    fn copy(&self) -> Option<Fork> {
+        self.state.copy.clone()
+    }
+
+    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(Attendance::new(Phase::Vouching, 0, self.env.now()).call(&self.state, self.env.now()))
+    }
+
+    fn written(&self) -> Option<Written> {
+        *self.written.lock()
+    }
+
+    fn hear(&self, written: Written) {
+        written.add_to(&mut self.written.lock());
+    }
+
+    fn history(&self) -> u64 {
+        self.progress().boot_id
+    }
+
+    async fn count_flushes(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn anchor(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn enlist(&self, _: &Label, _copy: Option<&Fork>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn mark_end(&self, _: &Label) -> Result<()> {
+        Ok(())
+    }
+
+    async fn why_closed(&self, _: &Label) -> Result<Option<String>> {
+        Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
+    }
+
+    async fn take_turn_to_claim(&self) -> Result<bool> {
+        Ok(true)
+    }
+
+    async fn check_claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Ok(())
+    }
+
+    async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Err(self.failed("it takes no claims"))
+    }
+
+    async fn note_of_claim(&self, _new: Option<Note>) -> Result<Option<Note>> {
+        Ok(None)
+    }
+
+    async fn close(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn tell(&self, written: Written) -> Result<()> {
+        self.hear(written);
+        Ok(())
+    }
+
+    async fn told(&self) -> Result<Option<Told>> {
+        Ok(None)
+    }
+
+    async fn take_journal(&self, _: Written) -> Result<bool> {
+        Ok(true)
+    }
+}
+
+#[async_trait]
+impl Fencing for Offline {
+    async fn lead(&self) -> Result<Lead> {
+        Ok(self.state.lead.clone())
     }
 
     async fn take_lead(&self, _: Term, _: &str, _: Option<&Lead>) -> Result<bool> {
@@ -157,5 +241,25 @@ impl Disk for Offline {
 
     async fn fence(&self, _: &[Incarnation]) -> Result<()> {
         self.refuse()
+    }
+
+    fn key(&self) -> Option<KeyId> {
+        None
+    }
+
+    async fn revoke(&self, _: &[KeyId]) -> Result<Vec<KeyId>> {
+        Ok(Vec::new())
+    }
+
+    async fn refer_to(&self, _first: &str) -> Result<()> {
+        Ok(())
+    }
+
+    async fn knock(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn take_knocks(&self) -> Result<bool> {
+        Ok(false)
     }
 }

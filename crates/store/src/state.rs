@@ -60,7 +60,7 @@ pub struct Relatives {
     pub first_store: Option<String>,
     /// See [`RollCall::originals`](shoal_format::witness::RollCall::originals).
     pub originals: BTreeMap<WitnessId, Member>,
-    /// See [`Disk::note_of_claim`](shoal_disk::Disk::note_of_claim).
+    /// See [`Lineage::note_of_claim`](shoal_disk::Lineage::note_of_claim).
     pub claimed: Option<Note>,
 }
 

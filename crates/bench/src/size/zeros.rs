@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_disk::{Access, Device, Disk, Error, Lead, Result};
+use shoal_disk::{Access, Device, Disk, Error, Io, Result, Wrapper};
 use shoal_format::limits::SECTOR;
-use shoal_format::{Incarnation, Term};
+use shoal_format::release::Release;
+use shoal_format::reservation::HostRoom;
 
 pub static ZEROS: [u8; SECTOR as usize] = [0; SECTOR as usize];
 
@@ -30,7 +31,7 @@ impl Device for Spared<Arc<dyn Device>> {
 }
 
 #[async_trait]
-impl Disk for Spared<Arc<dyn Disk>> {
+impl Io for Spared<Arc<dyn Disk>> {
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         self.write_parts(offset, vec![data]).await
     }
@@ -67,39 +68,29 @@ impl Disk for Spared<Arc<dyn Disk>> {
         self.0.name()
     }
 
-    fn progress(&self) -> shoal_disk::Progress {
-        self.0.progress()
+    fn size_for_volume(&self) -> u64 {
+        self.0.size_for_volume()
     }
 
-    async fn has_reached(&self, progress: shoal_disk::Progress) -> Result<bool> {
-        self.0.has_reached(progress).await
+    fn release(&self) -> Option<Release> {
+        self.0.release()
     }
 
-    async fn count_flushes(&self) -> Result<()> {
-        self.0.count_flushes().await
+    async fn until_unclogged(&self) {
+        self.0.until_unclogged().await
     }
 
-    async fn lead(&self) -> Result<Lead> {
-        self.0.lead().await
+    async fn host_room(&self) -> Result<Option<HostRoom>> {
+        self.0.host_room().await
     }
 
-    async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {
-        self.0.take_lead(term, address, seen).await
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        self.0.outage_ended()
     }
+}
 
-    async fn confirm_lead(&self) -> Result<()> {
-        self.0.confirm_lead().await
-    }
-
-    async fn resign(&self) -> Result<()> {
-        self.0.resign().await
-    }
-
-    async fn admit(&self, nodes: &[Incarnation]) -> Result<()> {
-        self.0.admit(nodes).await
-    }
-
-    async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {
-        self.0.fence(nodes).await
+impl Wrapper for Spared<Arc<dyn Disk>> {
+    fn inner(&self) -> &dyn Disk {
+        &*self.0
     }
 }

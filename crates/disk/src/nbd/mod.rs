@@ -33,7 +33,7 @@ use self::dial::Dialler;
 use self::link::{Clogs, Link};
 use crate::address::Neighbours;
 use crate::bounds::Bounds;
-use crate::{Access, Device, Disk, Error, Lead, Result, Traffic};
+use crate::{Access, Device, Disk, Error, Fencing, Io, Lead, Lineage, Result, Traffic};
 
 /// Incarnations in one request. Each takes ten bytes at most.
 const NODES_AT_ONCE: usize = MAX_REQUEST as usize / 16;
@@ -186,7 +186,7 @@ fn pieces(len: u64, most: u32) -> impl Iterator<Item = (u64, u32)> {
 }
 
 #[async_trait]
-impl Disk for NbdDisk {
+impl Io for NbdDisk {
     fn name(&self) -> &str {
         &self.store.name
     }
@@ -197,24 +197,6 @@ impl Disk for NbdDisk {
 
     fn release(&self) -> Option<Release> {
         Some(self.store.release.lock().clone())
-    }
-
-    fn key(&self) -> Option<KeyId> {
-        *self.store.key.lock()
-    }
-
-    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
-        if !self.speaks(17) && !matches!(self.bounds.access, Access::Leader(_)) {
-            return Ok(Vec::new());
-        }
-        Ok(self.ask(Control::Revoke(keys.into())).await?.revoked)
-    }
-
-    async fn refer_to(&self, first: &str) -> Result<()> {
-        if self.speaks(17) && !crate::is_rbd(first) && first.len() <= MAX_ADDRESS {
-            self.ask(Control::FirstStore(first.into())).await?;
-        }
-        Ok(())
     }
 
     fn failure(&self) -> Option<Error> {
@@ -259,6 +241,29 @@ impl Disk for NbdDisk {
         try_join_all(discards).await.map(drop)
     }
 
+    async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
+        Ok(if self.speaks(17) { self.ask(Control::HostRoom).await?.host_room.0 } else { None })
+    }
+
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        *self.store.clogs.outage_ended.lock()
+    }
+
+    async fn until_unclogged(&self) {
+        self.store.clogs.until_none().await;
+    }
+
+    async fn traffic(&self) -> Result<Option<Traffic>> {
+        Ok(Some(self.ask(Control::Lead).await?.traffic))
+    }
+
+    fn size_for_volume(&self) -> u64 {
+        self.size()
+    }
+}
+
+#[async_trait]
+impl Lineage for NbdDisk {
     fn progress(&self) -> Progress {
         self.store.seen.lock().expect("the store told it when the disk was opened")
     }
@@ -324,18 +329,6 @@ impl Disk for NbdDisk {
         self.ask(Control::Close).await.map(drop)
     }
 
-    async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
-        Ok(if self.speaks(17) { self.ask(Control::HostRoom).await?.host_room.0 } else { None })
-    }
-
-    fn outage_ended(&self) -> Option<shoal_env::Instant> {
-        *self.store.clogs.outage_ended.lock()
-    }
-
-    async fn until_unclogged(&self) {
-        self.store.clogs.until_none().await;
-    }
-
     fn written(&self) -> Option<Written> {
         *self.store.written.lock()
     }
@@ -358,8 +351,41 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::TakeJournal(found)).await?.yes)
     }
 
-    async fn traffic(&self) -> Result<Option<Traffic>> {
-        Ok(Some(self.ask(Control::Lead).await?.traffic))
+    fn history(&self) -> u64 {
+        self.progress().boot_id
+    }
+
+    async fn count_flushes(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn anchor(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn why_closed(&self, _: &Label) -> Result<Option<String>> {
+        Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
+    }
+}
+
+#[async_trait]
+impl Fencing for NbdDisk {
+    fn key(&self) -> Option<KeyId> {
+        *self.store.key.lock()
+    }
+
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        if !self.speaks(17) && !matches!(self.bounds.access, Access::Leader(_)) {
+            return Ok(Vec::new());
+        }
+        Ok(self.ask(Control::Revoke(keys.into())).await?.revoked)
+    }
+
+    async fn refer_to(&self, first: &str) -> Result<()> {
+        if self.speaks(17) && !crate::is_rbd(first) && first.len() <= MAX_ADDRESS {
+            self.ask(Control::FirstStore(first.into())).await?;
+        }
+        Ok(())
     }
 
     async fn lead(&self) -> Result<Lead> {

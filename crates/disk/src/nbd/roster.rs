@@ -6,7 +6,7 @@ use shoal_format::reservation::Control;
 use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Role, RollCall, Stance};
 
 use super::NbdDisk;
-use crate::{Disk, Error, Result};
+use crate::{Error, Lineage, Result};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// For witnesses that are running to be heard from. That is several times what it takes one to dial again.

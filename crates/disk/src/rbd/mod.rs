@@ -33,8 +33,10 @@ use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::limits::SECTOR;
 use shoal_format::machine_keys::KeyId;
 use shoal_format::note::Note;
+use shoal_format::release::Release;
+use shoal_format::reservation::HostRoom;
 use shoal_format::superblock::{Label, Signpost};
-use shoal_format::witness::{Claim, Fork};
+use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 use tokio::sync::OnceCell;
 
@@ -44,7 +46,9 @@ use self::record::Record;
 use self::stamp::{HEADER_BYTES, Stamp};
 use crate::address::{Neighbours, RBD};
 use crate::bounds::Bounds;
-use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic, Written};
+use crate::{
+    Access, Device, Disk, Error, Fencing, Io, Lead, Lineage, Progress, Result, Told, Traffic, Written,
+};
 
 /// Long enough for Ceph to get over the death of an OSD.
 const OPEN_TIME: Duration = Duration::from_secs(15);
@@ -294,7 +298,7 @@ impl RbdDisk {
 }
 
 #[async_trait]
-impl Disk for RbdDisk {
+impl Io for RbdDisk {
     fn name(&self) -> &str {
         &self.0.bounds.disk
     }
@@ -350,6 +354,31 @@ impl Disk for RbdDisk {
         Ok(())
     }
 
+    /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
+    async fn until_unclogged(&self) {
+        let _ = self.ask(Record::ask_at_length).await;
+    }
+
+    /// Ceph keeps its own counts. Whoever asks also wants to know that it answers.
+    async fn traffic(&self) -> Result<Option<Traffic>> {
+        self.lead().await.map(|_| None)
+    }
+
+    fn release(&self) -> Option<Release> {
+        None
+    }
+
+    async fn host_room(&self) -> Result<Option<HostRoom>> {
+        Ok(None)
+    }
+
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        None
+    }
+}
+
+#[async_trait]
+impl Lineage for RbdDisk {
     /// The stamp stands for the count of flushes. Its branch stands for a boot, and its fences aren't in it.
     fn progress(&self) -> Progress {
         let Record { furthest, branch, .. } = &*self.0.record;
@@ -436,16 +465,6 @@ impl Disk for RbdDisk {
         self.ask(|record| record.entry.close(None)).await.map(drop)
     }
 
-    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
-        let keys = keys.to_vec();
-        self.ask(move |record| record.entry.revoke(&keys).and_then(|()| record.entry.revoked())).await
-    }
-
-    /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
-    async fn until_unclogged(&self) {
-        let _ = self.ask(Record::ask_at_length).await;
-    }
-
     fn written(&self) -> Option<Written> {
         *self.0.record.written.lock()
     }
@@ -461,9 +480,26 @@ impl Disk for RbdDisk {
         Ok(!self.written().is_some_and(|written| written.is_beyond(found.volume, found.end)))
     }
 
-    /// Ceph keeps its own counts. Whoever asks also wants to know that it answers.
-    async fn traffic(&self) -> Result<Option<Traffic>> {
-        self.lead().await.map(|_| None)
+    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(None)
+    }
+
+    async fn take_turn_to_claim(&self) -> Result<bool> {
+        Ok(true)
+    }
+
+    fn hear(&self, _: Written) {}
+
+    async fn told(&self) -> Result<Option<Told>> {
+        Ok(None)
+    }
+}
+
+#[async_trait]
+impl Fencing for RbdDisk {
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        let keys = keys.to_vec();
+        self.ask(move |record| record.entry.revoke(&keys).and_then(|()| record.entry.revoked())).await
     }
 
     async fn lead(&self) -> Result<Lead> {
@@ -531,5 +567,13 @@ impl Disk for RbdDisk {
     async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {
         let (term, nodes) = (self.0.term()?, nodes.to_vec());
         self.ask(move |record| record.fence(term, &nodes)).await
+    }
+
+    fn key(&self) -> Option<KeyId> {
+        None
+    }
+
+    async fn refer_to(&self, _first: &str) -> Result<()> {
+        Ok(())
     }
 }

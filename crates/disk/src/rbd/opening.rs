@@ -9,7 +9,7 @@ use shoal_format::VolumeId;
 use shoal_format::witness::{advice_for, old_disk};
 
 use super::{Address, RbdDisk, claim, device, line, marks, renamed, stamp};
-use crate::{Access, Disk, Error, Result, read_label};
+use crate::{Access, Disk, Error, Io, Lineage, Result, read_label};
 
 pub(super) async fn why_closed(disk: &RbdDisk, volume: VolumeId) -> Result<Option<String>> {
     let mut why = disk.ask(move |record| claim::why_closed(record, volume)).await?;

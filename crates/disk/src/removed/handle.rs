@@ -21,7 +21,7 @@ use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 
 use super::Tombstones;
-use crate::{Access, Disk, Error, Lead, Progress, Result, Told, Traffic, Written};
+use crate::{Access, Disk, Error, Fencing, Io, Lead, Lineage, Progress, Result, Told, Traffic, Written};
 
 pub struct Handle {
     tombstones: Arc<Tombstones>,
@@ -164,7 +164,7 @@ impl Handle {
 
 #[async_trait]
 #[deny(clippy::missing_trait_methods)]
-impl Disk for Handle {
+impl Io for Handle {
     fn name(&self) -> &str {
         // Or a status could find the removal over, and the disk still there.
         if !self.is_removed() {
@@ -185,41 +185,8 @@ impl Disk for Handle {
         self.disk()?.release()
     }
 
-    fn key(&self) -> Option<KeyId> {
-        self.disk()?.key()
-    }
-
-    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
-        Ok(pass_on!(self.revoke(keys)).unwrap_or_default())
-    }
-
-    async fn refer_to(&self, first: &str) -> Result<()> {
-        pass_on!(self.refer_to(first));
-        Ok(())
-    }
-
     fn failure(&self) -> Option<Error> {
         self.disk()?.failure()
-    }
-
-    fn progress(&self) -> Progress {
-        self.disk().map(|disk| disk.progress()).unwrap_or_default()
-    }
-
-    fn history(&self) -> u64 {
-        self.disk().map_or(0, |disk| disk.history())
-    }
-
-    fn copy(&self) -> Option<Fork> {
-        self.disk().as_ref().unwrap_or(&self.tombstones.first.disk).copy()
-    }
-
-    fn written(&self) -> Option<Written> {
-        self.disk()?.written()
-    }
-
-    fn hear(&self, written: Written) {
-        self.disk().inspect(|disk| disk.hear(written));
     }
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
@@ -238,11 +205,6 @@ impl Disk for Handle {
 
     async fn write_parts(&self, offset: u64, parts: Vec<Bytes>) -> Result<()> {
         pass_on!(self.write_parts(offset, parts)).ok_or(Error::Fenced)
-    }
-
-    /// What a removed disk says of itself, every disk has reached.
-    async fn has_reached(&self, progress: Progress) -> Result<bool> {
-        Ok(progress == Progress::default() || pass_on!(self.has_reached(progress)).unwrap_or(true))
     }
 
     async fn host_room(&self) -> Result<Option<shoal_format::reservation::HostRoom>> {
@@ -267,6 +229,39 @@ impl Disk for Handle {
     async fn discard(&self, offset: u64, len: u64) -> Result<()> {
         pass_on!(self.discard(offset, len));
         Ok(())
+    }
+
+    async fn traffic(&self) -> Result<Option<Traffic>> {
+        Ok(pass_on!(self.traffic()).unwrap_or_default())
+    }
+}
+
+#[async_trait]
+#[deny(clippy::missing_trait_methods)]
+impl Lineage for Handle {
+    fn progress(&self) -> Progress {
+        self.disk().map(|disk| disk.progress()).unwrap_or_default()
+    }
+
+    fn history(&self) -> u64 {
+        self.disk().map_or(0, |disk| disk.history())
+    }
+
+    fn copy(&self) -> Option<Fork> {
+        self.disk().as_ref().unwrap_or(&self.tombstones.first.disk).copy()
+    }
+
+    fn written(&self) -> Option<Written> {
+        self.disk()?.written()
+    }
+
+    fn hear(&self, written: Written) {
+        self.disk().inspect(|disk| disk.hear(written));
+    }
+
+    /// What a removed disk says of itself, every disk has reached.
+    async fn has_reached(&self, progress: Progress) -> Result<bool> {
+        Ok(progress == Progress::default() || pass_on!(self.has_reached(progress)).unwrap_or(true))
     }
 
     async fn count_flushes(&self) -> Result<()> {
@@ -332,9 +327,22 @@ impl Disk for Handle {
     async fn take_journal(&self, found: Written) -> Result<bool> {
         Ok(pass_on!(self.take_journal(found)).unwrap_or(true))
     }
+}
 
-    async fn traffic(&self) -> Result<Option<Traffic>> {
-        Ok(pass_on!(self.traffic()).unwrap_or_default())
+#[async_trait]
+#[deny(clippy::missing_trait_methods)]
+impl Fencing for Handle {
+    fn key(&self) -> Option<KeyId> {
+        self.disk()?.key()
+    }
+
+    async fn revoke(&self, keys: &[KeyId]) -> Result<Vec<KeyId>> {
+        Ok(pass_on!(self.revoke(keys)).unwrap_or_default())
+    }
+
+    async fn refer_to(&self, first: &str) -> Result<()> {
+        pass_on!(self.refer_to(first));
+        Ok(())
     }
 
     async fn lead(&self) -> Result<Lead> {

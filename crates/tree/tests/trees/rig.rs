@@ -10,10 +10,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use shoal_disk::{Access, BlockWriter, Disk, Error, Lead, Packing, Result, Space, Volume};
+use shoal_disk::{Access, BlockWriter, Disk, Error, Io, Packing, Result, Space, Volume, Wrapper};
 use shoal_env::{Env, RealHost, Threads};
+use shoal_format::release::Release;
+use shoal_format::reservation::HostRoom;
 use shoal_format::superblock::Label;
-use shoal_format::{Extent, ExtentSet, Incarnation, Ptr, Term, VolumeId};
+use shoal_format::{Extent, ExtentSet, Ptr, Term, VolumeId};
 
 const LABEL: Label =
     Label { volume: VolumeId(7), index: 0, disks: 1, size: 1 << 44, journal_bytes: 1 << 20, serial: 0 };
@@ -151,19 +153,15 @@ struct Writes {
 }
 
 #[async_trait]
-impl Disk for Counted {
+impl Io for Counted {
     fn name(&self) -> &str {
         self.0.name()
     }
-    fn progress(&self) -> shoal_disk::Progress {
-        self.0.progress()
-    }
-    async fn has_reached(&self, progress: shoal_disk::Progress) -> Result<bool> {
-        self.0.has_reached(progress).await
-    }
+
     fn size(&self) -> u64 {
         self.0.size()
     }
+
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.2.fetch_add(len as u64, Ordering::Relaxed);
@@ -179,6 +177,7 @@ impl Disk for Counted {
         }
         read.await
     }
+
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         let overtaker = self.4.lock().overtaker.take();
         if let Some(volume) = &overtaker {
@@ -191,30 +190,44 @@ impl Disk for Counted {
         }
         Ok(())
     }
+
     async fn flush(&self) -> Result<()> {
         self.4.lock().are_unflushed = false;
         self.0.flush().await
     }
+
     async fn discard(&self, offset: u64, len: u64) -> Result<()> {
         self.0.discard(offset, len).await
     }
-    async fn lead(&self) -> Result<Lead> {
-        self.0.lead().await
+
+    fn size_for_volume(&self) -> u64 {
+        self.0.size_for_volume()
     }
-    async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {
-        self.0.take_lead(term, address, seen).await
+
+    fn release(&self) -> Option<Release> {
+        self.0.release()
     }
-    async fn confirm_lead(&self) -> Result<()> {
-        self.0.confirm_lead().await
+
+    fn failure(&self) -> Option<Error> {
+        self.0.failure()
     }
-    async fn resign(&self) -> Result<()> {
-        self.0.resign().await
+
+    async fn until_unclogged(&self) {
+        self.0.until_unclogged().await
     }
-    async fn admit(&self, nodes: &[Incarnation]) -> Result<()> {
-        self.0.admit(nodes).await
+
+    async fn host_room(&self) -> Result<Option<HostRoom>> {
+        self.0.host_room().await
     }
-    async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {
-        self.0.fence(nodes).await
+
+    fn outage_ended(&self) -> Option<shoal_env::Instant> {
+        self.0.outage_ended()
+    }
+}
+
+impl Wrapper for Counted {
+    fn inner(&self) -> &dyn Disk {
+        &*self.0
     }
 }
 
