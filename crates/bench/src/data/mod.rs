@@ -171,7 +171,7 @@ pub fn run(args: &Args) -> Result<()> {
 
 fn measure(args: &Args, dir: &Path, site: &Site, mut files: impl Subject) -> Result<Report> {
     let nodes = site.routes.len();
-    let mut raw = Raw::start(dir, site.cluster().expect("it is in --dir"), nodes)?;
+    let mut raw = Raw::start(dir, site)?;
     let work = |name, clients: usize, files: u64, bytes: u64| {
         let (files, bytes) = (files.div_ceil(clients as u64).max(1), bytes.max(1).next_multiple_of(SECTOR));
         Work { name, clients, files, bytes, syncs_each: false }

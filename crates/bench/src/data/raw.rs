@@ -1,5 +1,6 @@
 //! The work on a bare store: a second one, since the volume's may not be scribbled on. It is the same
 //! program with the same keys, beside the first, and each client has a node's threads and connection.
+//! An emulated network delays it as it does the volume's stores.
 
 use std::net::TcpListener;
 use std::path::Path;
@@ -10,13 +11,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::executor::block_on;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_cluster::{Cluster, Config};
+use shoal_cluster::Config;
 use shoal_disk::{Access, Disk};
 use shoal_env::{Env, Threads};
 use shoal_format::{Incarnation, Term};
 use tempfile::TempDir;
 
 use super::{FileId, Noise, PIECE, Subject, Work};
+use crate::network::Network;
+use crate::site::Site;
 
 /// Requests in flight for one large file: more than the connection's window holds.
 const DEPTH: usize = 16;
@@ -28,17 +31,20 @@ pub struct Raw {
     /// The space of the present work. Like the file system, we write only to new space.
     space: std::ops::Range<u64>,
     store: Child,
+    _network: Option<Network>,
     _disk: TempDir,
 }
 
 impl Raw {
-    pub fn start(dir: &Path, cluster: &Cluster, clients: usize) -> Result<Self> {
-        let (disk, address) =
-            (TempDir::new_in(dir)?, TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
+    pub fn start(dir: &Path, site: &Site) -> Result<Self> {
+        let (cluster, clients) = (site.cluster().expect("it is in --dir"), site.routes.len());
+        let (disk, address) = (TempDir::new_in(dir)?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+        let _network = site.network().map(|network| network.beside(address.port())).transpose()?;
+        let address = address.to_string();
         let mut store = Command::new(std::env::current_exe()?);
         store.args(["store", "--size=1TiB", "--listen", &address, "--disk"]).arg(disk.path());
         store.arg("--config").arg(cluster.config_path()).stderr(Stdio::null());
-        let mut raw = Self { clients: Vec::new(), space: 0..0, store: store.spawn()?, _disk: disk };
+        let mut raw = Self { clients: Vec::new(), space: 0..0, store: store.spawn()?, _network, _disk: disk };
 
         let config = Config { stores: vec![address], ..cluster.access().clone() };
         let began = Instant::now();

@@ -22,6 +22,7 @@ mod prober;
 mod report;
 mod search_cost;
 mod tally;
+mod timetable;
 pub(crate) mod worker;
 pub(crate) mod workload;
 mod writer;

@@ -1,8 +1,7 @@
 //! A node's searches and reads. What they return goes to the [oracle](super::oracle), which is in
 //! another process, so judging it adds nothing to the time that is measured.
 //!
-//! All nodes work out the same timetable and keep their own entries. Each entry gets a thread, so
-//! that a slow one delays no other.
+//! All nodes work out the same [`timetable`] and keep their own entries.
 
 use std::io::ErrorKind;
 use std::thread;
@@ -17,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::board::{Edit, Stage, View};
 use super::costs::Spent;
 use super::oracle::{Answer, Bounds, Hits, Query, Reading};
+use super::timetable;
 use super::worker::{Event, Worker, or_fail};
 use super::workload::{FileId, Label, Workload};
 use super::writer::Step;
@@ -34,8 +34,11 @@ const FRESH_FILES: u64 = 100;
 const AUDIT_READS: usize = 2000;
 const AUDIT_SEARCHES: usize = 200;
 
-/// A probe's thread starts this long before it is due.
-const HEAD_START: Duration = Duration::from_millis(100);
+/// The most searches and reads that are under way at once, shared among the nodes. With 100 ms for each, that is
+/// enough for 10,000 a second.
+const THREADS: usize = 1024;
+/// A node's least share of those, since chance gives some nodes several entries in a row.
+const LEAST_THREADS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A search that is refused for this long fails the run.
 const RETRY_TIME: Duration = Duration::from_secs(120);
@@ -57,36 +60,32 @@ impl<'a, C: Client> Prober<'a, C> {
     }
 
     /// Keeps this node's entries in the timetable.
-    pub fn probe(&self, clock: Clock) {
+    pub fn probe(&self, clock: Clock) -> Result<()> {
         let orders = &self.worker.orders;
         let probes_per_s = orders.searches_per_s + READS_PER_S;
-        thread::scope(|scope| {
-            for entry in 0..orders.window.as_secs() * probes_per_s {
-                let noise = mix(mix(orders.job.seed) ^ entry);
-                let is_read = entry * READS_PER_S % probes_per_s < READS_PER_S;
-                let is_wanted = if is_read { orders.reads } else { orders.searches };
-                if !is_wanted || noise % u64::from(orders.job.nodes) != u64::from(orders.node) {
-                    continue;
-                }
-                let due = Duration::from_secs(entry) / probes_per_s as u32;
-                let number = (entry - entry * READS_PER_S / probes_per_s) as u32;
-                clock.sleep_until(due.saturating_sub(HEAD_START));
-                scope.spawn(move || {
-                    let rng = &mut SmallRng::seed_from_u64(noise);
-                    clock.sleep_until(due);
-                    or_fail(if is_read {
-                        self.timed_read(rng, due, clock)
-                    } else {
-                        let is_and = is_and(number);
-                        self.search(self.pick_for_search(rng), number, clock).and_then(
-                            |(returned, hits, cost)| {
-                                say(&Event::Searched { due, returned, hits, is_and, cost })
-                            },
-                        )
-                    });
+        let entries = (0..orders.window.as_secs() * probes_per_s).filter_map(|entry| {
+            let noise = mix(mix(orders.job.seed) ^ entry);
+            let is_read = entry * READS_PER_S % probes_per_s < READS_PER_S;
+            let is_wanted = if is_read { orders.reads } else { orders.searches };
+            let due = Duration::from_secs(entry) / probes_per_s as u32;
+            let number = (entry - entry * READS_PER_S / probes_per_s) as u32;
+            let probe = move || {
+                let rng = &mut SmallRng::seed_from_u64(noise);
+                or_fail(if is_read {
+                    self.timed_read(rng, due, clock)
+                } else {
+                    self.timed_search(rng, number, due, clock)
                 });
-            }
+            };
+            (is_wanted && noise % u64::from(orders.job.nodes) == u64::from(orders.node))
+                .then_some((due, probe))
         });
+        timetable::keep(clock, (THREADS / orders.job.nodes as usize).max(LEAST_THREADS), entries)
+    }
+
+    fn timed_search(&self, rng: &mut SmallRng, number: u32, due: Duration, clock: Clock) -> Result<()> {
+        let (returned, hits, cost) = self.search(self.pick_for_search(rng), number, clock)?;
+        say(&Event::Searched { due, returned, hits, is_and: is_and(number), cost })
     }
 
     fn timed_read(&self, rng: &mut SmallRng, due: Duration, clock: Clock) -> Result<()> {

@@ -166,7 +166,7 @@ impl<C: Client> Worker<C> {
             let writers = self.orders.job.writers_of(self.orders.node);
             let writers: Vec<_> =
                 writers.map(|id| scope.spawn(move || or_fail(Writer::new(self, id).run(clock)))).collect();
-            scope.spawn(|| prober.probe(clock));
+            scope.spawn(|| or_fail(prober.probe(clock)));
             if self.orders.scan && self.orders.node == 0 {
                 scope.spawn(|| or_fail(prober.scan_without_a_break(clock)));
             }

@@ -20,7 +20,8 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 pub struct Links {
     /// By the mark on its machine's packets. The first stands for all nodes that have none of their own.
     pub all: Vec<Link>,
-    pub rtt: Duration,
+    /// Those of a store or a server. Their round trip is that of all packets.
+    pub usual: Conditions,
     /// When the timed run did. Changes and counts begin then.
     pub began: OnceLock<Instant>,
     pub is_closed: AtomicBool,
@@ -107,7 +108,7 @@ impl Links {
             }
             let (from, to) = if is_call { (*dialler, listener) } else { (listener, *dialler) };
             let added = [from, to].into_iter().filter_map(|link| self.change(link, now));
-            let rtt = self.rtt + added.map(|change| change.conditions.rtt).sum::<Duration>();
+            let rtt = self.usual.rtt + added.map(|change| change.conditions.rtt).sum::<Duration>();
             match self.pass(from, to, now, packet.len) {
                 Some(left) => {
                     _ = flights

@@ -22,6 +22,7 @@ use shoal_env::RealHost;
 
 use crate::namespace;
 use crate::site::{Site, SiteArgs};
+use args::Conditions;
 pub use args::NetworkArgs;
 use links::{Link, Links};
 use queue::Queue;
@@ -62,18 +63,13 @@ impl Network {
             ensure!(machines.iter().any(|machine| machine.0 == *name), "no process is called {name:?}");
         }
 
-        let (mut all, mut queues) = (vec![Link { name: "nodes".into(), ..Link::default() }], Vec::new());
-        let mut rules = String::from("*mangle\n");
+        let (mut all, mut listeners) = (vec![Link { name: "nodes".into(), ..Link::default() }], Vec::new());
+        let mut rules = String::new();
         for (name, group, port) in machines {
             let (mark, group) = (all.len(), group.context("the cluster was running already")?);
             rules += &format!("-A OUTPUT -m owner --gid-owner {group} -j MARK --set-mark {mark}\n");
             if let Some(port) = port {
-                queues.push((Queue::bind(mark as u16).context("can't queue packets")?, mark, port));
-                for end in ["sport", "dport"] {
-                    rules += &format!(
-                        "-A INPUT -p tcp --{end} {port} -j NFQUEUE --queue-num {mark} --queue-bypass\n"
-                    );
-                }
+                listeners.push((mark, port));
             }
             let changes = changes.iter().filter(|change| change.name == name).cloned().collect();
             let name = if name == leader.name { "leader".into() } else { name };
@@ -84,17 +80,43 @@ impl Network {
                 ..Link::default()
             });
         }
-        let network =
-            Self(Arc::new(Links { all, rtt: usual.rtt, began: OnceLock::new(), is_closed: false.into() }));
-        for (queue, mark, port) in queues {
-            let links = network.0.clone();
+        Self::carry(all, usual, &listeners, rules)
+    }
+
+    /// The same distance and rates as a store's, for one more listener, which is no part of the cluster. Its packets are
+    /// delayed for as long as the result is kept, and no `--link` applies to them.
+    pub fn beside(&self, port: u16) -> Result<Self> {
+        let usual = self.0.usual;
+        Self::carry(
+            vec![Link::default(), Link { usual, ..Link::default() }],
+            usual,
+            &[(1, port)],
+            String::new(),
+        )
+    }
+
+    /// Each of the `listeners` is a link's place in `all`, and a port. The `rules` mark the diallers' packets.
+    fn carry(
+        all: Vec<Link>,
+        usual: Conditions,
+        listeners: &[(usize, u16)],
+        mut rules: String,
+    ) -> Result<Self> {
+        let network = Self(Arc::new(Links { all, usual, began: OnceLock::new(), is_closed: false.into() }));
+        for &(link, port) in listeners {
+            let (queue, links) = (Queue::bind(port).context("can't queue packets")?, network.0.clone());
+            for end in ["sport", "dport"] {
+                rules +=
+                    &format!("-A INPUT -p tcp --{end} {port} -j NFQUEUE --queue-num {port} --queue-bypass\n");
+            }
             std::thread::Builder::new().name("network".into()).spawn(move || {
                 // A real network doesn't wait for a processor.
                 RealHost::put_first(RealHost::URGENT);
-                links.carry(&queue, mark, port).expect("the emulated network failed");
+                links.carry(&queue, link, port).expect("the emulated network failed");
             })?;
         }
-        namespace::run(&mut Command::new("iptables-restore"), &(rules + "COMMIT\n")).map(|()| network)
+        let mut restore = Command::new("iptables-restore");
+        namespace::run(restore.arg("--noflush"), &format!("*mangle\n{rules}COMMIT\n")).map(|()| network)
     }
 
     /// Starts the counts, and the clock of `--link`.

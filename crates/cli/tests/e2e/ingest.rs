@@ -433,3 +433,10 @@ fn files_are_measured_beside_a_bare_store() {
         assert_eq!((scratch.those("alive"), scratch.mounts()), (vec![], 0));
     }
 }
+
+#[test]
+fn an_emulated_network_delays_the_bare_store_too() {
+    let flags = "--via library --large 1MiB --small 4 --synced 10 --network rtt=20ms";
+    let report = Scratch::new().json(&format!("shoal bench data --dir D --nodes 2 {flags} --json"));
+    assert!(report["round_trip_ms"].as_f64() >= Some(20.0), "{report}");
+}
