@@ -186,6 +186,11 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
         }
     }
     for device in devices {
+        if let Ok(Some(why)) =
+            env.timeout(6 * settings.leader_timeout, shoal_disk::why_full(env, device.name())).await
+        {
+            bail!(why);
+        }
         let _ = env.look_up(device.name()).await;
         let opened = env.timeout(settings.leader_timeout, device.open(Access::Observer)).await;
         ensure!(

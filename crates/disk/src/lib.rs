@@ -41,6 +41,7 @@ pub use nbd::device_over;
 pub use pins::{Pin, Pins};
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
+pub use rbd::why_full;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
 pub use wrapper::Wrapper;

@@ -116,7 +116,7 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     if let Some(first) = unmended.first() {
         let (name, others) = (words::name(&first.name), unmended.len() - 1);
         let others = if others == 0 { String::new() } else { format!(" and {others} more") };
-        writeln!(text, "Kernels  `sendfile` can give zeros on {name}{others}; see K1 in known-issues.md")?;
+        writeln!(text, "Kernels  `sendfile` can give zeros on {name}{others}; see known-issues.md")?;
     }
     for trouble in words::troubles(status) {
         writeln!(text, "Trouble  {trouble}")?;

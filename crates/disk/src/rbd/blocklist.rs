@@ -6,19 +6,20 @@
 //! placement group, each of which follows the maps at its own pace, and judges clients by the one it has.
 
 use std::io;
-use std::sync::Arc;
 
 use serde_json::json;
 
-use super::rados::{Client, PoolDetail};
+use super::rados::{Pool, PoolDetail};
 
 /// By default an entry lasts an hour, and a process that was paused for longer could write again.
 const SECONDS: f64 = 10.0 * 365.0 * 86400.0;
 /// The monitors agree on a new map about once a second, for all who have asked by then.
 const THREADS: usize = 256;
 
-/// When it returns, nothing from these addresses can still change or read what is in `data_pool`. Blocks.
-pub fn shut_out(client: &Arc<Client>, data_pool: i64, addresses: &[&str]) -> io::Result<()> {
+/// When it returns, nothing from these addresses can still change or read what is in `data_pool`, which has
+/// the bytes of an image in `home`. Blocks.
+pub fn shut_out(home: &Pool, data_pool: i64, addresses: &[&str]) -> io::Result<()> {
+    let client = &home.client;
     side_by_side(addresses, |address| {
         let add =
             json!({"prefix": "osd blocklist", "blocklistop": "add", "addr": address, "expire": SECONDS});
@@ -26,25 +27,31 @@ pub fn shut_out(client: &Arc<Client>, data_pool: i64, addresses: &[&str]) -> io:
     })?;
 
     // If groups split or merge after this, that is in a later map, which they must have to answer.
-    let name = client.pool_name(data_pool)?;
-    let groups = groups_that_answer(&client.pools()?, &name, data_pool)
-        .ok_or_else(|| io::Error::other(format!("the monitors know no pool called {name}")))?;
+    let groups = groups_that_answer(&client.pools()?, data_pool);
     client.catch_up()?;
-    let pool = client.pool(&name)?;
-    side_by_side(&a_name_in_each_group(groups), |object| pool.touch(object))
+    // A user may have rights in the image's namespace alone.
+    match groups.zip(client.pool_by_id(data_pool, &home.namespace)?) {
+        Some((groups, pool)) => {
+            side_by_side(&a_name_in_each_group(groups, &pool.namespace), |object| pool.touch(object))
+        }
+        // The pool has been deleted, so there is nothing left to change.
+        None => Ok(()),
+    }
 }
 
 /// A cache tier answers in its pool's place, and may have more placement groups.
-fn groups_that_answer(pools: &[PoolDetail], name: &str, id: i64) -> Option<usize> {
-    pools.iter().filter(|pool| pool.pool_name == name || pool.tier_of == id).map(|pool| pool.pg_num).max()
+fn groups_that_answer(pools: &[PoolDetail], id: i64) -> Option<usize> {
+    pools.iter().filter(|pool| pool.pool_id == id || pool.tier_of == id).map(|pool| pool.pg_num).max()
 }
 
-/// An object's group is told by the low bits of its name's hash.
-pub fn a_name_in_each_group(groups: usize) -> Vec<String> {
+/// An object's group is told by the low bits of its name's hash, which covers its namespace.
+pub fn a_name_in_each_group(groups: usize, namespace: &str) -> Vec<String> {
+    let prefix = if namespace.is_empty() { String::new() } else { format!("{namespace}\x1f") };
     let mut names = vec![String::new(); groups.next_power_of_two()];
     let (mut missing, mask) = (names.len(), names.len() - 1);
     for name in (0..).map(|number| format!("shoal.probe.{number}")) {
-        let place = &mut names[jenkins_hash::lookup2(name.as_bytes(), 0) as usize & mask];
+        let place =
+            &mut names[jenkins_hash::lookup2(format!("{prefix}{name}").as_bytes(), 0) as usize & mask];
         missing -= usize::from(std::mem::replace(place, name).is_empty());
         if missing == 0 {
             break;
@@ -63,13 +70,9 @@ fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync
 
 #[test]
 fn a_fence_asks_as_many_groups_as_a_cache_tier_has() {
-    let pool = |name: &str, pg_num, tier_of| PoolDetail {
-        pool_name: name.into(),
-        pg_num,
-        tier_of,
-        ..Default::default()
-    };
-    let pools = [pool("data", 8, -1), pool("cache", 32, 1), pool("other", 64, -1)];
-    assert_eq!(groups_that_answer(&pools, "data", 1), Some(32));
-    assert_eq!(groups_that_answer(&pools, "other", 3), Some(64));
+    let pool = |pool_id, pg_num, tier_of| PoolDetail { pool_id, pg_num, tier_of, ..Default::default() };
+    let pools = [pool(1, 8, -1), pool(2, 32, 1), pool(3, 64, -1)];
+    assert_eq!(groups_that_answer(&pools, 1), Some(32));
+    assert_eq!(groups_that_answer(&pools, 3), Some(64));
+    assert_eq!(groups_that_answer(&pools, 4), None);
 }

@@ -101,7 +101,7 @@ impl Entry {
         }
         if !victims.is_empty() {
             let addresses = Vec::from_iter(victims.iter().map(|key| &key[CLIENT.len()..]));
-            blocklist::shut_out(&self.pool.client, self.data_pool, &addresses)?;
+            blocklist::shut_out(&self.pool, self.data_pool, &addresses)?;
             self.change(Vec::new(), victims.into_iter().map(|key| (key, Vec::new())).collect())?;
         }
         Ok(())

@@ -77,7 +77,7 @@ impl Image {
     pub fn open(address: &Address, writable: bool) -> io::Result<Self> {
         let settings = [&REQUIRED[..], &PREFERRED].concat();
         let client = Client::connect(address.file.as_deref(), address.user.as_deref(), &settings)?;
-        let pool = Arc::new(Arc::new(client).pool(&address.pool)?);
+        let pool = Arc::new(Arc::new(client).pool(&address.pool, &address.namespace)?);
         let (mut handle, mut size, mut features) = (null_mut(), 0, 0);
         let open = if writable { sys::rbd_open } else { sys::rbd_open_read_only };
         // SAFETY: the pool outlives the image, and each pointer is good for what is written to it.

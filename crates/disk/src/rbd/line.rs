@@ -2,7 +2,7 @@
 //!
 //! Each image has its own record, which says nothing of the others. So the pool is the witness: its object `shoal.line.ID`
 //! names the line's first image by id, and any other is closed. A claim closes the image that was named, and then names its own.
-//! It does that in every pool of images that its user may read, since an image can be restored into another.
+//! It does that in every pool and namespace that its user may read, since an image can be restored into any of them.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -26,20 +26,33 @@ pub enum Current {
     },
     /// The image that was named has been claimed for another line.
     Gone,
+    /// As `Image`, outside the pool's default namespace.
+    InNamespace {
+        id: String,
+        pool: i64,
+        data_pool: i64,
+        namespace: String,
+    },
 }
 
 impl Current {
     pub fn of(image: &Image) -> Self {
-        Self::Image { id: image.id.clone(), pool: image.pool().id(), data_pool: image.data_pool }
+        let (id, pool, data_pool) = (image.id.clone(), image.pool().id(), image.data_pool);
+        match &*image.pool().namespace {
+            "" => Self::Image { id, pool, data_pool },
+            namespace => Self::InNamespace { id, pool, data_pool, namespace: namespace.into() },
+        }
     }
 
     /// Its record, which outlasts the image.
     pub fn entry(&self, env: &Env, through: &Pool) -> io::Result<Option<Entry>> {
-        let Self::Image { id, pool, data_pool } = self else { return Ok(None) };
-        match through.client.pool_name(*pool) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            name => Ok(Some(Entry::new(env, Arc::new(through.client.pool(&name?)?), id, *data_pool))),
-        }
+        let (id, pool, data_pool, namespace) = match self {
+            Self::Image { id, pool, data_pool } => (id, *pool, *data_pool, ""),
+            Self::InNamespace { id, pool, data_pool, namespace } => (id, *pool, *data_pool, &**namespace),
+            Self::Gone => return Ok(None),
+        };
+        let pool = through.client.pool_by_id(pool, namespace)?;
+        Ok(pool.map(|pool| Entry::new(env, Arc::new(pool), id, data_pool)))
     }
 }
 
@@ -60,7 +73,7 @@ impl Pointer {
     /// That of `own`, and then those that other pools have.
     pub fn read_all(own: &Arc<Pool>, line: Line) -> io::Result<Vec<Self>> {
         let mut pointers = vec![Self::read(own, line)?];
-        for (_, pool) in other_pools(own)? {
+        for pool in other_pools(own)? {
             pointers.extend(if_allowed(Self::read(&pool, line))?.filter(|it| it.current.is_some()));
         }
         Ok(pointers)
@@ -73,17 +86,15 @@ impl Pointer {
     }
 }
 
-/// The pool and name of every other image that has been led.
+/// The [pool](Pool::name) and name of every other image that has been led.
 pub fn images_beside(env: &Env, image: &Image) -> io::Result<Vec<(String, String)>> {
     let (own, mut found) = (image.pool(), Vec::new());
-    for (pool_name, pool) in
-        other_pools(own)?.into_iter().chain([(own.client.pool_name(own.id())?, own.clone())])
-    {
+    for pool in other_pools(own)?.into_iter().chain([own.clone()]) {
         for (key, name) in if_allowed(pool.keys(DIRECTORY, "id_"))?.unwrap_or_default() {
             let id = &key["id_".len()..];
-            let is_ours = id == image.id && pool.id() == own.id();
+            let is_ours = id == image.id && pool.is(own);
             if !is_ours && Entry::new(env, pool.clone(), id, pool.id()).has_been_led()? {
-                found.push((pool_name.clone(), text_in(&name)));
+                found.push((pool.name()?, text_in(&name)));
             }
         }
     }
@@ -98,15 +109,29 @@ pub fn is_called(image: &Image, name: &str) -> io::Result<bool> {
 
 /// RBD's list of a pool's images. The key `id_ID` has an image's name, after four bytes of length.
 const DIRECTORY: &str = "rbd_directory";
+/// RBD's list of a pool's namespaces, in the default one. Each has the key `name_NAME`.
+const NAMESPACES: &str = "rbd_namespace";
 
 fn text_in(value: &[u8]) -> String {
     String::from_utf8_lossy(value.get(4..).unwrap_or_default()).into()
 }
 
-fn other_pools(own: &Pool) -> io::Result<Vec<(String, Arc<Pool>)>> {
-    let own_name = own.client.pool_name(own.id())?;
-    let others = own.client.pools()?.into_iter().filter(|it| it.holds_images() && it.pool_name != own_name);
-    others.map(|it| Ok((it.pool_name.clone(), Arc::new(own.client.pool(&it.pool_name)?)))).collect()
+/// Every other place where an image can be.
+fn other_pools(own: &Pool) -> io::Result<Vec<Arc<Pool>>> {
+    let mut others = Vec::new();
+    for id in own.client.pools()?.iter().filter(|it| it.can_hold_images()).map(|it| it.pool_id) {
+        let Some(default) = own.client.pool_by_id(id, "")? else { continue };
+        let namespaces = match if_allowed(default.keys(NAMESPACES, "name_"))? {
+            Some(keys) => Vec::from_iter(keys.keys().map(|key| key["name_".len()..].to_owned())),
+            // A user who is confined to a namespace can't list them, but may have it in several pools.
+            None => Vec::from_iter(Some(own.namespace.clone()).filter(|name| !name.is_empty())),
+        };
+        others.push(default);
+        for namespace in namespaces {
+            others.extend(own.client.pool_by_id(id, &namespace)?);
+        }
+    }
+    Ok(others.into_iter().filter(|it| !it.is(own)).map(Arc::new).collect())
 }
 
 fn if_allowed<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -57,9 +57,10 @@ const STAMP_TIME: Duration = Duration::from_millis(250);
 /// librbd sends a request for each object in a discard, all at once.
 const DISCARD_BYTES: u64 = 256 << 20;
 
-/// `rbd:POOL/IMAGE`, and perhaps `:id=USER` and `:conf=FILE`, as QEMU has it.
+/// `rbd:POOL/IMAGE` or `rbd:POOL/NAMESPACE/IMAGE`, and perhaps `:id=USER` and `:conf=FILE`, as QEMU has it.
 struct Address {
     pool: String,
+    namespace: String,
     image: String,
     user: Option<String>,
     file: Option<String>,
@@ -67,10 +68,15 @@ struct Address {
 
 impl Address {
     fn parse(text: &str) -> io::Result<Self> {
-        let wrong = || io::Error::other("name an image as rbd:POOL/IMAGE[:id=USER][:conf=FILE]");
+        let wrong = || io::Error::other("name an image as rbd:POOL/[NAMESPACE/]IMAGE[:id=USER][:conf=FILE]");
         let mut parts = text.strip_prefix(RBD).ok_or_else(wrong)?.split(':');
-        let (pool, image) = parts.next().and_then(|name| name.split_once('/')).ok_or_else(wrong)?;
-        let mut address = Self { pool: pool.into(), image: image.into(), user: None, file: None };
+        let [pool, namespace, image] = match Vec::from_iter(parts.next().ok_or_else(wrong)?.split('/'))[..] {
+            [pool, image] => [pool, "", image],
+            [pool, namespace, image] => [pool, namespace, image],
+            _ => return Err(wrong()),
+        }
+        .map(String::from);
+        let mut address = Self { pool, namespace, image, user: None, file: None };
         for option in parts {
             match option.split_once('=') {
                 Some(("id", user)) => address.user = Some(user.into()),
@@ -92,6 +98,21 @@ impl Address {
 /// As Ceph says it.
 fn fenced() -> io::Error {
     io::Error::from_raw_os_error(sys::BLOCKLISTED)
+}
+
+/// Why the image at this address takes no writes, if its pool or its data pool is full.
+pub async fn why_full(env: &Env, address: &str) -> Option<String> {
+    let address = Address::parse(address).ok()?;
+    env.blocking(move || {
+        let image = Image::open(&address, false).ok()?;
+        let (ids, pools) = ([image.pool().id(), image.data_pool], image.pool().client.pools().ok()?);
+        let full = pools.iter().find(|it| ids.contains(&it.pool_id) && it.is_full())?;
+        Some(format!(
+            "Ceph's pool {} is full, and calls wait until it isn't. Free or add space, or raise its quota; see `ceph df detail`",
+            full.pool_name
+        ))
+    })
+    .await
 }
 
 pub fn device(env: &Env, address: &str) -> Arc<dyn Device> {

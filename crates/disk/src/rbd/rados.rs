@@ -9,7 +9,6 @@ use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use super::exit;
 use super::sys::{self, Handle, checked, doing, text};
@@ -17,9 +16,11 @@ use super::sys::{self, Handle, checked, doing, text};
 /// One session with a cluster. Its address is what the blocklist holds.
 pub struct Client(Handle);
 
-/// A pool, through one client.
+/// One namespace of a pool, through one client.
 pub struct Pool {
     pub handle: Handle,
+    /// Empty for the default one.
+    pub namespace: String,
     pub client: Arc<Client>,
 }
 
@@ -42,20 +43,31 @@ pub struct Change {
 /// A pool, as the monitors list it.
 #[derive(Default, Deserialize)]
 pub struct PoolDetail {
+    pub pool_id: i64,
     pub pool_name: String,
+    #[serde(rename = "type")]
+    pub kind: u8,
+    /// Separated by commas.
+    pub flags_names: String,
     pub pg_num: usize,
     /// The pool for which this one is a cache, or -1.
     pub tier_of: i64,
-    pub erasure_code_profile: String,
-    pub application_metadata: BTreeMap<String, IgnoredAny>,
+    /// The pools that are its caches.
+    pub tiers: Vec<i64>,
 }
 
 impl PoolDetail {
-    /// An erasure-coded pool holds only their bytes.
-    pub fn holds_images(&self) -> bool {
-        self.application_metadata.contains_key("rbd")
-            && self.erasure_code_profile.is_empty()
-            && self.tier_of < 0
+    const ERASURE_CODED: u8 = 3;
+
+    /// RBD works in any pool that can store keys, whatever application the pool is tagged for. An erasure-coded pool
+    /// can do that only through a cache. A cache itself shows the objects of its base pool.
+    pub fn can_hold_images(&self) -> bool {
+        self.tier_of < 0 && (self.kind != Self::ERASURE_CODED || !self.tiers.is_empty())
+    }
+
+    /// Whether writes wait for space, or for a higher quota.
+    pub fn is_full(&self) -> bool {
+        self.flags_names.split(',').any(|flag| flag == "full")
     }
 }
 
@@ -71,8 +83,12 @@ impl Client {
         unsafe {
             checked(sys::rados_create(&mut handle, user))?;
             let client = Self(handle);
-            checked(sys::rados_conf_read_file(handle, file)).map_err(doing("read Ceph's configuration"))?;
+            let read = sys::rados_conf_read_file(handle, file);
             checked(sys::rados_conf_parse_env(handle, null()))?;
+            // `CEPH_ARGS` can stand in for the default file.
+            if read != -libc::ENOENT || !file.is_null() || !client.knows_monitors() {
+                checked(read).map_err(doing("read Ceph's configuration"))?;
+            }
             for (name, value) in settings {
                 let set = sys::rados_conf_set(handle, text(name)?.as_ptr(), text(value)?.as_ptr());
                 if set != -libc::ENOENT {
@@ -83,6 +99,11 @@ impl Client {
             checked(sys::rados_connect(handle)).map_err(doing("connect to Ceph's monitors"))?;
             Ok(client)
         }
+    }
+
+    fn knows_monitors(&self) -> bool {
+        // SAFETY: there is room for an empty string, and the call refuses to write a longer one.
+        unsafe { sys::rados_conf_get(self.0, c"mon_host".as_ptr(), &mut 0, 1) == -libc::ENAMETOOLONG }
     }
 
     pub fn address(&self) -> io::Result<String> {
@@ -128,17 +149,36 @@ impl Client {
         Ok(serde_json::from_str(&self.command(&list)?)?)
     }
 
-    pub fn pool_name(&self, id: i64) -> io::Result<String> {
-        // SAFETY: `name` has that much room.
-        sys::name_from(|name, room| unsafe { sys::rados_pool_reverse_lookup(self.0, id, name, room) })
-    }
-
-    pub fn pool(self: &Arc<Self>, name: &str) -> io::Result<Pool> {
+    pub fn pool(self: &Arc<Self>, name: &str, namespace: &str) -> io::Result<Pool> {
         let mut handle = null_mut();
         // SAFETY: the pool keeps the client alive.
         let opened = unsafe { sys::rados_ioctx_create(self.0, text(name)?.as_ptr(), &mut handle) };
         checked(opened).map_err(doing(&format!("open the pool {name}")))?;
-        Ok(Pool { handle, client: self.clone() })
+        self.enter(handle, namespace)
+    }
+
+    /// `None` if the pool has been deleted. Ceph never gives its id to another.
+    pub fn pool_by_id(self: &Arc<Self>, id: i64, namespace: &str) -> io::Result<Option<Pool>> {
+        let mut handle = null_mut();
+        // SAFETY: the pool keeps the client alive.
+        let mut open = || unsafe { sys::rados_ioctx_create2(self.0, id, &mut handle) };
+        // Our map of the cluster may be older than the pool.
+        let opened = match open() {
+            0 => 0,
+            _ => self.catch_up().map(|()| open())?,
+        };
+        if opened == -libc::ENOENT {
+            return Ok(None);
+        }
+        checked(opened).map_err(doing(&format!("open the pool with the id {id}")))?;
+        self.enter(handle, namespace).map(Some)
+    }
+
+    fn enter(self: &Arc<Self>, handle: Handle, namespace: &str) -> io::Result<Pool> {
+        let pool = Pool { handle, namespace: namespace.into(), client: self.clone() };
+        // SAFETY: the pool is open, and copies the name.
+        unsafe { sys::rados_ioctx_set_namespace(handle, text(namespace)?.as_ptr()) };
+        Ok(pool)
     }
 }
 
@@ -153,6 +193,19 @@ impl Pool {
     pub fn id(&self) -> i64 {
         // SAFETY: the pool is open.
         unsafe { sys::rados_ioctx_get_id(self.handle) }
+    }
+
+    /// `POOL` or `POOL/NAMESPACE`, as `rbd` takes it.
+    pub fn name(&self) -> io::Result<String> {
+        // SAFETY: `name` has that much room.
+        let look_up =
+            |name, room| unsafe { sys::rados_pool_reverse_lookup(self.client.0, self.id(), name, room) };
+        let pool = sys::name_from(look_up)?;
+        Ok(if self.namespace.is_empty() { pool } else { format!("{pool}/{}", self.namespace) })
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        (self.id(), &self.namespace) == (other.id(), &other.namespace)
     }
 
     /// Waits for an answer about an object, which need not exist.

@@ -78,6 +78,7 @@ libraries! {
     pub fn rados_conf_read_file(client: Handle, path: Text) -> c_int;
     pub fn rados_conf_parse_env(client: Handle, variable: Text) -> c_int;
     pub fn rados_conf_set(client: Handle, name: Text, value: Text) -> c_int;
+    pub fn rados_conf_get(client: Handle, name: Text, value: *mut c_char, room: usize) -> c_int;
     pub fn rados_connect(client: Handle) -> c_int;
     pub fn rados_shutdown(client: Handle);
     pub fn rados_getaddrs(client: Handle, addresses: *mut *mut c_char) -> c_int;
@@ -97,6 +98,8 @@ libraries! {
 
     pub fn rados_pool_reverse_lookup(client: Handle, id: i64, name: *mut c_char, room: usize) -> c_int;
     pub fn rados_ioctx_create(client: Handle, name: Text, pool: *mut Handle) -> c_int;
+    pub fn rados_ioctx_create2(client: Handle, id: i64, pool: *mut Handle) -> c_int;
+    pub fn rados_ioctx_set_namespace(pool: Handle, namespace: Text);
     pub fn rados_ioctx_get_id(pool: Handle) -> i64;
     pub fn rados_ioctx_destroy(pool: Handle);
     pub fn rados_stat(pool: Handle, object: Text, size: *mut u64, time: *mut libc::time_t) -> c_int;

@@ -49,7 +49,12 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
     }
 
     first.disk.check_claim(&first.label, claim).await?;
-    let mut idle = Vec::from_iter(&disks.unnamed);
+    let mut idle = Vec::new();
+    for disk in &disks.unnamed {
+        if claim.kind.overrules() || !is_led_by_survivor(disk, &first).await? {
+            idle.push(disk);
+        }
+    }
     match claim.kind {
         ClaimKind::Copy(_) => idle.clone_from(&further),
         // On Ceph the claim closes the former first image too, and so ends its leader.
@@ -197,6 +202,14 @@ impl Disks {
 
 async fn open_anew(env: &Env, it: &Labelled) -> Result<Arc<dyn Disk>> {
     device(env, it.device.name()).open(Access::Observer).await
+}
+
+/// Whether the leader of `further` is the one that `first` had before its store restarted. It goes on beating on further disks
+/// while it waits. A copy of `first` has the same term, but that leader doesn't answer the copy's roll call.
+async fn is_led_by_survivor(further: &Labelled, first: &Labelled) -> Result<bool> {
+    let Some(call) = first.disk.attend(None).await? else { return Ok(false) };
+    let (ours, theirs) = (first.disk.lead().await?, further.disk.lead().await?);
+    Ok(ours.term == theirs.term && theirs.address.is_some_and(|address| call.is_leader_present(&address)))
 }
 
 /// Nobody leads the first disk yet, so a disk that is led belongs with another.

@@ -306,6 +306,13 @@ impl RollCall {
         Ok(Signing { claim: Some(kind.clone()), roster })
     }
 
+    /// Whether the server at `address` has answered this round, as the member that last took the lead.
+    pub fn is_leader_present(&self, address: &str) -> bool {
+        let is_leader =
+            |it: &Report| Some(it.id) == self.roster.leader && it.address.as_deref() == Some(address);
+        self.present(self.copy.as_ref()).any(is_leader)
+    }
+
     /// Whether the process at `address` may take the lead, and as which member. Until a server has joined, `mkfs` may.
     pub fn may_lead(&self, address: &str) -> Option<Option<WitnessId>> {
         (self.phase == Phase::Open).then_some(())?;

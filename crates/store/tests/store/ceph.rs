@@ -119,9 +119,11 @@ fn a_fence_waits_for_an_osd_that_has_not_heard() {
 #[test]
 fn a_fence_asks_every_placement_group() {
     shell("ceph osd pool create uneven 7");
-    let names = shoal_disk::a_name_in_each_group(7).join(" ");
-    let groups = format!("for name in {names}; do ceph osd map uneven $name & done");
-    assert_eq!(shell(&format!("{groups} | grep -o '([0-9]*[.][0-9a-f]*)' | sort -u | wc -l")), "7");
+    for namespace in ["", "team"] {
+        let names = shoal_disk::a_name_in_each_group(7, namespace).join(" ");
+        let groups = format!("for name in {names}; do ceph osd map uneven $name {namespace} & done");
+        assert_eq!(shell(&format!("{groups} | grep -o '([0-9]*[.][0-9a-f]*)' | sort -u | wc -l")), "7");
+    }
 }
 
 #[test]
