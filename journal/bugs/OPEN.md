@@ -38,7 +38,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F115 | An unseen caller's lock from the end of a file that its node last saw empty covers the whole file. Lock from `SEEK_SET` | Only [an error](F115-unseen-unlock-refused.md), which fails plain locks too | `unseen-unlock-is-refused` |
 | F112 | A mount can vanish if another node exchanges a directory above it with one that has a mount too, or with any if it is outside the node's mount namespace. Rarely it does in other exchanges, while files are made in the parent. Such a mount can also vanish in a plain rename that takes over a second, or beside a caller that is unseen or is making the old name. Beneath the node's own mounts that caller gets `EINTR` instead. Mount it again | [None is known](F112-mount-beneath-a-renamed-directory.md) | `mounts-beneath-both-exchanged-directories`, `mount-vanishes-in-an-exchange-beside-a-writer` |
 | W670 | `shoal release` doesn't refuse a file that is mapped for writing on its node if no page has been touched yet. Later stores are kept. Leave the file out | [No](W670-release-of-a-mapped-file.md): Linux tells the node of no `mmap` | `release-of-an-untouched-mapping` |
-| F907 | An old NFS file handle can open another file if the disks went back together with their witnesses or, by reading, were restored a second time beside none of them. Mount again on the clients | [Yes](F907-old-handle-opens-another-file.md), with a new feature: a generation for each leader's inodes | `handle-opens-another-file-after-a-rollback` |
 | F909 | By SMB, a listing is cut short with no error if the gateway's node dies meanwhile. While any client has a file open, `stat` misses another node's change of its `mtime`. Run `rsync --delete` on a mount | [Both are Samba's own](F909-smb-listings-and-times.md): they happen on ext4 too | `smb-listing-cut-short-by-a-dead-mount`, `smb-gives-an-old-mtime` |
 | F933 | An SMB client's `flock` ends when another program on that client opens the file in the same way, and closes it. Use `lockf` | [Not in Shoal](F933-smb-flock-ends-at-anothers-close.md): it happens on ext4 too | `smb-flock-ends-at-anothers-close` |
 | F934 | An NFS client's exclusive lock on a range stays shared for nodes, if it had that lock before and lowered it along with a larger range. Unlock first | [Not in Shoal](F934-nfs-lock-stays-shared.md): it happens on ext4 too | `nfs-lock-stays-shared` |

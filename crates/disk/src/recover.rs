@@ -350,6 +350,7 @@ async fn read_checkpoint(
     features.check_known()?;
     features.state::<shoal_format::removal::Removals>(features::REMOVALS)?;
     features.state::<shoal_format::machine_keys::MachineKeys>(features::KEYS)?;
+    features.state::<shoal_format::generation::Generations>(features::GENERATIONS)?;
     features.state::<Snapshots>(features::SNAPSHOTS)?;
     features.state::<shoal_format::forfeit::Forfeiting>(features::FORFEITS)?;
     Ok(codec::decode(&bytes, "checkpoint")?)

@@ -206,6 +206,7 @@ impl Accounts {
             | Record::StillAway { .. }
             | Record::FeatureOn { .. }
             | Record::Keys(_)
+            | Record::Generation(_)
             | Record::Upgraded(_)
             | Record::Totals(_)
             | Record::Removal(_)

@@ -32,6 +32,8 @@ pub const SHORT_ITEMS: &str = "short_items";
 pub const SNAPSHOTS: &str = "snapshots";
 /// Inodes may have [flags](crate::flags).
 pub const FLAGS: &str = "flags";
+/// Each leader journals a [generation](crate::generation) for the inodes that it gives out.
+pub const GENERATIONS: &str = "generations";
 /// Some machine has been issued [its own key](crate::machine_keys).
 pub const KEYS: &str = "keys";
 /// A silent node may [forfeit](crate::forfeit) locks.
@@ -52,6 +54,7 @@ const KNOWN: &[&str] = &[
     COLD,
     FLAGS,
     FORFEITS,
+    GENERATIONS,
     KERNEL_FILES,
     KEYS,
     PARITY,
@@ -108,7 +111,7 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [COLD, FORFEITS, KERNEL_FILES, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
+            [COLD, FORFEITS, GENERATIONS, KERNEL_FILES, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
                 .map(|name| (name.into(), Bytes::new()))
                 .into(),
             totals,

@@ -18,6 +18,7 @@ pub mod follow;
 pub mod forfeit;
 mod frame;
 pub mod free;
+pub mod generation;
 pub mod ids;
 pub mod inode;
 pub mod intervals;

@@ -168,6 +168,8 @@ pub enum Record {
         who: Incarnation,
         list: Arc<crate::kernel_files::KernelFiles>,
     },
+    /// The inodes that are given out from now on have this [generation](crate::generation).
+    Generation(u32),
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -11,6 +11,7 @@ use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::features::{self, Features};
 use crate::forfeit::Forfeiting;
+use crate::generation::Generations;
 use crate::machine_keys::MachineKeys;
 use crate::record::{Merge, Record, Refusal, require};
 use crate::repair::Correction;
@@ -73,6 +74,10 @@ impl State {
 
     pub fn machine_keys(&self) -> MachineKeys {
         self.features.state(features::KEYS).expect("it is checked as a checkpoint is read")
+    }
+
+    pub fn generations(&self) -> Generations {
+        self.features.state(features::GENERATIONS).expect("it is checked as a checkpoint is read")
     }
 
     pub fn forfeiting(&self) -> Forfeiting {
@@ -146,6 +151,15 @@ impl State {
                 .totals_mut()
                 .ok_or(Refusal("the volume lacks the feature for totals".into()))?;
             return totals.take_step(step).map(|()| ExtentSet::default());
+        }
+        if let Record::Generation(generation) = record {
+            require!(
+                self.features.has(features::GENERATIONS),
+                "the volume lacks the feature for generations"
+            );
+            let all = self.generations().and(self.accounts.next_ino, *generation);
+            self.features.set_state(features::GENERATIONS, &all);
+            return Ok(ExtentSet::default());
         }
         if let Record::Keys(change) = record {
             require!(self.features.has(features::KEYS), "the volume lacks the feature for keys");

@@ -193,6 +193,8 @@ pub struct Welcome {
     pub news: News,
     /// Who grants the locks for as long as this connection lasts, if the leader doesn't.
     pub lock_map: Option<LockMap>,
+    /// With this leader's own, before any inode has it.
+    pub generations: release::Since<18, crate::generation::Generations>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -100,13 +100,8 @@ impl Mount {
     /// Blocks until the mount can be used, so it is no work for an executor. It replaces a dead one. `program` must call [`run_warden`].
     /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`];
     /// given `umount-hook`, [`run_umount_hook`]; and given `last-warden`, [`run_last_warden`].
-    pub fn new(
-        node: Node,
-        mut point: MountPoint,
-        options: Options,
-        mut program: Command,
-    ) -> io::Result<Mount> {
-        generation::settle(options.timeline, &mut program);
+    pub fn new(node: Node, mut point: MountPoint, options: Options, program: Command) -> io::Result<Mount> {
+        generation::settle(&node, options.timeline)?;
         let at = point.at.clone();
         if splice_probe::can_sendfile_give_zeros() {
             warn!(

@@ -322,7 +322,9 @@ impl Leader {
             volume: journal_volume,
             publisher,
         };
+        let generation = crate::sessions::Generation::new(env, &published.read().state);
         let parts = Arc::new(Parts {
+            generation,
             env: env.clone(),
             settings: settings.clone(),
             volume,

@@ -165,7 +165,9 @@ impl Snapshots {
             }
         };
         let shown = from.show(self.disarm(found))?;
-        self.in_use.count_lookup(id).map(|()| (shown, crate::mount::generation::in_snapshot(id)))
+        let all = self.mounted.node.known_snapshots().await?;
+        let place = all.binary_search_by_key(&id, |it| it.id).map_err(|_| Problem::Deleted)?;
+        self.in_use.count_lookup(id).map(|()| (shown, crate::mount::generation::in_snapshot(&all[place])))
     }
 
     async fn attr(&self, ino: Ino) -> Result<FileAttr> {

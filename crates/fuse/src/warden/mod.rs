@@ -65,6 +65,7 @@ use crate::coherence::attrs::reply_copy::send_copy;
 use crate::coherence::invalidate::Revoker;
 use crate::coherence::open_files::{ENDLESS, OpenFiles};
 use crate::mount::attach::open_abort;
+use crate::mount::generation;
 use crate::pages::pinned::{Notices, Rescuer};
 use crate::{caller, reentry};
 
@@ -76,12 +77,13 @@ const OUTBOX: RawFd = 5;
 /// A `pidfd` of the node.
 const NODE: RawFd = 6;
 const PORT: [RawFd; 2] = [7, 8];
+const GENERATIONS: RawFd = 9;
 /// The hidden mount's connection, and what aborts that. Both are `/dev/null` if there is none.
-const HIDDEN: [RawFd; 2] = [9, 10];
+const HIDDEN: [RawFd; 2] = [10, 11];
 /// The two ends of the sentinel's pipe. The warden only holds the second.
-const LIFELINE: [RawFd; 2] = [11, 12];
+const LIFELINE: [RawFd; 2] = [12, 13];
 /// Brings what the warden needs for rescuing pages that are being tested.
-const RESCUES: RawFd = 13;
+const RESCUES: RawFd = 14;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
@@ -260,6 +262,7 @@ impl Warden {
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
             (above(own.as_fd())?, NODE),
+            (above(generation::file())?, GENERATIONS),
             (above(port.0[0].as_fd())?, PORT[0]),
             (above(port.0[1].as_fd())?, PORT[1]),
             (above(watched_end.as_fd())?, LIFELINE[0]),
@@ -474,6 +477,7 @@ impl Handed {
             let file = unsafe { File::from_raw_fd(fd) };
             rustix::io::fcntl_getfd(&file).map(|_| file)
         };
+        generation::share(take(GENERATIONS)?)?;
         let (visible, hidden) = (take(CONNECTION)?.into(), Arc::new(take(HIDDEN[0])?));
         // It stays open even if it is of no use, since the sentinel hands it on.
         std::mem::forget(hidden.clone());

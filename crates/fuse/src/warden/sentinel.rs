@@ -61,8 +61,7 @@ impl Sentinel {
         let mut shell = Command::new("/bin/sh");
         // In its arguments the script would make it pass for a warden, with `pkill -f`.
         shell.args(["-c", "eval \"$WORK\"", "sentinel"]).stdin(pipe).env_clear().env("WORK", script);
-        let told = || Appenders::TOLD.into_iter().chain([crate::mount::generation::VARIABLE]);
-        shell.envs(std::env::vars_os().filter(|(name, _)| told().any(|told| name == told)));
+        shell.envs(std::env::vars_os().filter(|(name, _)| Appenders::TOLD.iter().any(|told| name == told)));
         // SAFETY: bare system calls are allowed between `fork` and `exec`.
         unsafe {
             shell.pre_exec(move || {

@@ -4,6 +4,7 @@
 //! One that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
 //! committed, and it held no file locks. If not, it ends: no later sync may vouch for lost changes.
 
+pub mod generations;
 pub mod heartbeat;
 pub mod link;
 pub mod lock_servers;
@@ -263,7 +264,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
 
 /// False if we were fenced before we could even open the disks.
 async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool> {
-    let Welcome { who, slot, term, lease, heartbeat, max_commit, news, lock_map } = welcome;
+    let Welcome { who, slot, term, lease, heartbeat, max_commit, news, lock_map, generations } = welcome;
     // A broken server's lease would overflow the times that are worked out from it. To trust one for less is always safe.
     let lease = lease.min(std::time::Duration::from_hours(24 * 365));
     let volume = match core.with(|state| state.life.as_ref().map(|life| life.volume.clone())) {
@@ -276,6 +277,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
     info!(event = "connected", incarnation = who.0, term = term.0, "connected to the leader");
     core.with(|state| {
         core.env.witness(shoal_env::Milestone::Became(who));
+        state.generations.hear(generations.0);
         state.life = Some(Life { who, slot, volume, lease, heartbeat, max_commit });
         state.programs.tell_again(&outbox);
         state.link.connect(outbox, lock_map, core.env.now());

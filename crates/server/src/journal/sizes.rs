@@ -183,6 +183,7 @@ impl Scales {
             + features.state_bytes(SCRUB)
             + AWAY_BYTES * away.len() as u64
             + features.state_bytes(KEYS)
+            + features.state_bytes(shoal_format::features::GENERATIONS)
             + features.state_bytes(shoal_format::features::KERNEL_FILES)
             + WARDEN_BYTES * wardens.len() as u64;
         let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);

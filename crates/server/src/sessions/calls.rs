@@ -208,6 +208,7 @@ impl Session<'_> {
     async fn grant_inodes(&self, id: u64, count: u64) -> io::Result<Option<Reply>> {
         let mut count = count.clamp(1, 1 << 24).next_multiple_of(INODE_GROUP);
         let journal = &self.parts.journal;
+        self.parts.generation.enqueue(journal).await.map_err(broken)?;
         if let Some(map) = &self.lock_map {
             let next = journal.ahead(|accounts| accounts.next_ino).0;
             count = count.min(map.stretch(next).end.0 - next.0);

@@ -301,6 +301,7 @@ async fn welcome(
             max_commit,
             news,
             lock_map: lock_map.clone(),
+            generations: shoal_format::release::Since(parts.generation.all.clone()),
         }));
         if !behind.is_empty() {
             Posted::keep_until_retold(&parts.members, roster, behind);

@@ -5,6 +5,7 @@
 
 mod calls;
 mod changes;
+mod generation;
 mod greeting;
 
 use std::future::ready;
@@ -18,6 +19,7 @@ use shoal_format::wire::{Call, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::debug;
 
+pub use self::generation::Generation;
 use self::greeting::{Peer, greet, read_hello};
 use crate::backlog::Backlog;
 use crate::compact::Compactor;
@@ -42,6 +44,7 @@ pub struct Parts {
     pub settings: Settings,
     pub volume: Volume,
     pub term: Term,
+    pub generation: Generation,
     pub heartbeat: Arc<Heartbeat>,
     pub published: view::Reader,
     pub journal: Arc<Journal>,
