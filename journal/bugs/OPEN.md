@@ -8,7 +8,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | | **Losses** | | |
 | F605 | A store with `--copy` takes a second path to its original, if only 0.2.0 has served that. A drill then changes the original. Upgrade first, or check each `--disk` of a copy | [No](F605-a-drill-on-the-original-itself.md): 0.2.0 left nothing that tells it from a snapshot | `drill-on-the-last-releases-directory` |
 | F606 | If an upgrade from format 7 is undone from a copy, the abandoned disk still opens for this release, without the later syncs. Delete it | [No](F606-a-replaced-disk-opened-again.md): that release kept no notes | `abandoned-upgrade-of-format-7-opens-again` |
-| F618 | Half a copy of an image or a device from 0.2.0 is taken for the volume, if it was made before `shoal upgrade`. So is half a rollback to a snapshot of that time. Run `shoal check --data` before you scrap the original | [Only](F618-half-a-copy-was-served.md) by reading all the volume before it opens | `ceph-half-a-copy-from-before-the-upgrade` |
 | F527 | If a backup's snapshot is gone, a run undoes others' changes in the destination whose `ctime` is from before the last run, as by a Shoal node with a slow clock. Keep nothing else in a destination | [Only](F527-a-slow-clock-hid-a-change-in-the-destination.md) by keeping every deleted or rewritten file in such runs | `backup-onto-shoal-undoes-a-slow-clocks-change` |
 | L36 | A snapshot of a whole machine, with its state directories and under the same names, becomes the volume and takes its added disks. It can't be told from a loss of power. [Claim it as a copy](../../docs/restoring.md) before it is used | [No](L36-snapshot-takes-added-disk.md) | `snapshot-of-a-whole-machine` |
 | D30 | If a disk goes back in time together with all its witnesses' state directories, it opens without the later synced changes. [Leave the witnesses out of backups](../../docs/restoring.md#witnesses) | [No](D30-D35-limits-that-are-bugs.md) | `witnesses-go-back-with-the-disk` |

@@ -31,7 +31,7 @@ mod walk;
 
 use std::sync::Arc;
 
-use shoal_disk::recover::{read_image, recover};
+use shoal_disk::recover::{Recovered, read_image, recover, recover_unclaimed};
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::{Bucket, Env};
 use shoal_format::snapshot::Snapshot;
@@ -118,7 +118,34 @@ pub async fn check_with(
         }
         Err(error) => return Err(error),
     };
+    check_recovered(env, volume, recovered, limits, progress).await
+}
 
+/// For disks that await a claim: a block that is in use and isn't what was written, if there is one.
+pub async fn first_bad_block(
+    env: &Env,
+    volume: Volume,
+    limits: &Limits,
+    progress: &Progress,
+) -> Result<Option<String>> {
+    let recovered = match recover_unclaimed(&volume).await {
+        Err(error @ (Error::Volume(_) | Error::Malformed(_) | Error::Mismatch(_))) => {
+            return Ok(Some(error.to_string()));
+        }
+        recovered => recovered?,
+    };
+    let problems = check_recovered(env, volume, recovered, limits, progress).await?.problems;
+    let is_bad = |it: &Problem| matches!(it.kind, Damage::Unrecoverable | Damage::Checksum);
+    Ok(problems.into_iter().find(is_bad).map(|it| it.what))
+}
+
+async fn check_recovered(
+    env: &Env,
+    volume: Volume,
+    recovered: Recovered,
+    limits: &Limits,
+    progress: &Progress,
+) -> Result<Report> {
     if !recovered.state.catalog.main.is_sound() {
         let what = "the main tree's shards don't cover every key once".into();
         return Ok(Report {

@@ -26,6 +26,9 @@ pub struct Claim {
     /// A witness that is gone for good, by the name or the id that `shoal status` gives
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     without: Vec<String>,
+    /// Don't read the volume first. That is done if a disk is from before `shoal upgrade`, and so may be half a copy
+    #[arg(long)]
+    skip_check: bool,
     #[command(flatten)]
     reach: Reach,
 }
@@ -51,7 +54,11 @@ impl Claim {
         let config = self.reach.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
         let waiting = Bar::spinner("Waiting for the witnesses");
-        block_on(shoal_disk::witness::claim(&env, &devices, &claim, config.copy.as_deref()))?;
+        let copy = config.copy.as_deref();
+        match self.skip_check {
+            true => block_on(shoal_disk::witness::claim(&env, &devices, &claim, copy)),
+            false => block_on(shoal_cluster::claim_if_whole(&env, &devices, &claim, copy)),
+        }?;
         drop(waiting);
         let subject = if config.copy.is_some() { "copy" } else { "volume" };
         print(&match claim.kind {

@@ -4,6 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,7 +16,7 @@ use nix::sys::signal::{SigSet, Signal};
 use shoal_cluster::{Config, state_dir};
 use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::witness::Labelled;
-use shoal_disk::{Access, Error, Volume};
+use shoal_disk::{Access, Device, Error, Volume};
 use shoal_env::{Env, Threads};
 use shoal_format::witness::{Role, RollCall, why_other_line};
 use shoal_server::Work;
@@ -139,7 +140,7 @@ impl Server {
                     };
                     let awaits_claim = match self.await_claim {
                         true => Some("a server was started to wait for `shoal claim`".into()),
-                        false => first.why_unproven(&devices).await?,
+                        false => if_slow(&env, set_ready, why_await_claim(&env, &devices, &first)).await?,
                     };
                     let attending = witness.join(&first, &address, awaits_claim, on_closed);
                     let attending = if_slow(&env, set_ready, attending).await?;
@@ -181,6 +182,18 @@ async fn if_slow<T>(env: &Env, tell: impl Fn(), work: impl Future<Output = T>) -
     }
     tell();
     work.await
+}
+
+/// Why `first` must not open by itself, whoever vouches for it.
+async fn why_await_claim(
+    env: &Env,
+    devices: &[Arc<dyn Device>],
+    first: &Labelled,
+) -> shoal_disk::Result<Option<String>> {
+    match first.why_unproven(devices).await? {
+        None => shoal_cluster::why_cut_short(env, devices, first).await,
+        why => Ok(why),
+    }
 }
 
 /// Nothing is to be signed for a disk that the others give away. Disks that only a claim can open are left to that.

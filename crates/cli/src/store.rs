@@ -80,9 +80,13 @@ impl Store {
         let (env, _) = config.connect(Threads::serving())?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
-            let store = shoal_store::Store::with_roster(&env, self.medium(self.size, &env)?).await;
+            let (medium, is_end_in_doubt) = self.medium(self.size, &env)?;
+            let store = shoal_store::Store::with_roster(&env, medium).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
             config.copy.iter().for_each(|name| store.declare_copy(name));
+            if is_end_in_doubt {
+                store.doubt_end();
+            }
             store.list_stores(&config.stores);
             let witness = state_dir::witness(
                 &env,
@@ -112,16 +116,18 @@ impl Store {
         })
     }
 
-    /// With a `size`, makes one if there is none.
-    fn medium(&self, size: Option<ByteSize>, env: &Env) -> Result<Arc<dyn Medium>> {
+    /// With a `size`, makes one if there is none. It also gives whether that may be half a copy.
+    fn medium(&self, size: Option<ByteSize>, env: &Env) -> Result<(Arc<dyn Medium>, bool)> {
         fn shared(medium: impl Medium + 'static, seed: Option<u64>) -> Arc<dyn Medium> {
             if let Some(seed) = seed { Arc::new(Forgetful::new(medium, seed)) } else { Arc::new(medium) }
         }
         let (path, seed) = (&*self.disk, self.power_loss.then(|| env.random()));
         Ok(if BlockDevice::is_at(path) {
-            shared(self.or_make(BlockDevice::open(path), BlockDevice::create, size)?, seed)
+            let device = self.or_make(BlockDevice::open(path), BlockDevice::create, size)?;
+            let is_end_in_doubt = Original::is_end_in_doubt(&device, path)?;
+            (shared(device, seed), is_end_in_doubt)
         } else {
-            shared(self.or_make(Files::open(path), Files::create, size)?, seed)
+            (shared(self.or_make(Files::open(path), Files::create, size)?, seed), false)
         })
     }
 

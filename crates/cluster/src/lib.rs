@@ -35,6 +35,7 @@ mod start;
 pub mod state_dir;
 mod trust;
 mod up;
+mod whole;
 
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -66,6 +67,7 @@ pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
 pub use trust::own_file;
 pub use up::Plan;
+pub use whole::{claim_if_whole, why_cut_short};
 
 /// Dropping it leaves the processes running.
 pub struct Cluster {

@@ -51,14 +51,44 @@ impl Original {
 
     /// `None` unless this very directory has been marked.
     pub fn at(dir: &Path) -> Option<Self> {
-        let mark: Self = if BlockDevice::is_at(dir) {
-            let mut sector = [0; SECTOR as usize];
-            File::open(dir).ok()?.read_exact_at(&mut sector, BlockDevice::MARK_OFFSET).ok()?;
-            toml::from_str(str::from_utf8(&sector).ok()?.trim_end_matches('\0')).ok()?
-        } else {
-            read_toml(&dir.join(Self::FILE)).ok()?
-        };
-        (mark.identity == identity::of(dir).ok()?).then_some(mark)
+        Self::read(dir).filter(|mark| mark.is_of(dir))
+    }
+
+    /// A copy has its original's.
+    fn read(dir: &Path) -> Option<Self> {
+        if !BlockDevice::is_at(dir) {
+            return read_toml(&dir.join(Self::FILE)).ok();
+        }
+        let mut sector = [0; SECTOR as usize];
+        File::open(dir).ok()?.read_exact_at(&mut sector, BlockDevice::MARK_OFFSET).ok()?;
+        toml::from_str(str::from_utf8(&sector).ok()?.trim_end_matches('\0')).ok()
+    }
+
+    fn is_of(&self, dir: &Path) -> bool {
+        identity::of(dir).is_ok_and(|identity| identity == self.identity)
+    }
+
+    /// Whether the device at `path` may be half a copy that its end doesn't give away. It fails if the original is at hand,
+    /// and shows that it is one.
+    pub fn is_end_in_doubt(device: &BlockDevice, path: &Path) -> anyhow::Result<bool> {
+        // If only 0.2.0 has served it, any tail was written since it was copied.
+        let Some(mark) = Self::read(path) else { return Ok(true) };
+        if mark.is_of(path) || device.is_surely_whole() {
+            return Ok(false);
+        }
+        if mark.is_of(&mark.path)
+            && let Some(offset) = device.first_difference_from(&mark.path)?
+        {
+            anyhow::bail!(
+                "{} is a copy of {} that was cut short, after about {} MiB; copy the whole device again. \
+                 To serve it all the same: {}",
+                path.display(),
+                mark.path.display(),
+                offset >> 20,
+                Self::remedy(path)
+            );
+        }
+        Ok(true)
     }
 
     /// The command that takes the mark off.

@@ -98,8 +98,7 @@ impl<'a> Opening<'a> {
     fn give(&self, mut claim: Claim) -> Result<()> {
         claim.without.extend(WITNESSES.map(String::from));
         let copy = self.cluster.access.copy.as_deref();
-        block_on(shoal_disk::witness::claim(&self.env, &self.devices, &claim, copy))
-            .map_err(|why| for_up(&why))
+        block_on(crate::claim_if_whole(&self.env, &self.devices, &claim, copy)).map_err(|why| for_up(&why))
     }
 
     /// For when the servers have been started.

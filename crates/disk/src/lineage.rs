@@ -49,6 +49,9 @@ pub trait Lineage: Send + Sync {
     /// For the leader of an upgraded volume: has the end of a disk from an earlier release give away a copy that was cut short.
     async fn mark_end(&self, label: &Label) -> Result<()>;
 
+    /// Whether the disk may be a copy, and has no such mark to show that it is whole.
+    async fn may_be_cut_short(&self) -> Result<bool>;
+
     /// Gives a witness's report, if any, and returns the roll call, unless the disk has no roster. After a report it first waits
     /// a moment for the round to change.
     async fn attend(&self, report: Option<Report>) -> Result<Option<RollCall>>;

@@ -64,6 +64,12 @@ pub async fn recover(volume: &Volume) -> Result<Recovered> {
     Ok(recovered)
 }
 
+/// The state as these disks have it, whatever a witness or the last claim says of them. It is for a claim that is yet to be given.
+pub async fn recover_unclaimed(volume: &Volume) -> Result<Recovered> {
+    let notes = Notes::verified(volume).await?;
+    Ok(read_state(volume, notes, None, None, None).await?.expect("nothing lies beyond the ring"))
+}
+
 /// For a new leader, whom everybody is waiting for. The horizon only limits the search for batches
 /// beyond a gap: a journal that runs up to it is followed wherever it goes.
 pub async fn recover_to_horizon(volume: &Volume) -> Result<Recovered> {
@@ -120,7 +126,6 @@ async fn recover_up_to(
     horizon: Option<JournalPos>,
     head_start: Option<HeadStart>,
 ) -> Result<Option<Recovered>> {
-    let (mut bad_copies, mut repairs, mut relabellings) = (Vec::new(), Vec::new(), Vec::new());
     // Before the journal is read, since a leader may be at work.
     let written = volume.arbiter().written();
     while let Some(signpost) = volume.signpost().await? {
@@ -129,6 +134,18 @@ async fn recover_up_to(
     // First, since an old disk may lack the checkpoint, or name one that is gone.
     let notes = Notes::verified(volume).await?;
     notes.require_claimed(volume).await?;
+    read_state(volume, notes, written, horizon, head_start).await
+}
+
+/// The same, once all the disks are open. The journal must reach `written`.
+async fn read_state(
+    volume: &Volume,
+    notes: Notes,
+    written: Option<crate::Written>,
+    horizon: Option<JournalPos>,
+    head_start: Option<HeadStart>,
+) -> Result<Option<Recovered>> {
+    let (mut bad_copies, mut repairs, mut relabellings) = (Vec::new(), Vec::new(), Vec::new());
     let places =
         volume.labels().flat_map(|label| LABEL_OFFSETS.map(|at| (label, DiskAddr::new(label.index, at))));
     let places = Vec::from_iter(places);

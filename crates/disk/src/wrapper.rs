@@ -60,6 +60,7 @@ forward! { Lineage
         async fn has_reached(&self, progress: Progress) -> Result<bool>;
         async fn enlist(&self, label: &Label, copy: Option<&Fork>) -> Result<()>;
         async fn mark_end(&self, label: &Label) -> Result<()>;
+        async fn may_be_cut_short(&self) -> Result<bool>;
         async fn attend(&self, report: Option<Report>) -> Result<Option<RollCall>>;
         async fn why_closed(&self, label: &Label) -> Result<Option<String>>;
         async fn take_turn_to_claim(&self) -> Result<bool>;

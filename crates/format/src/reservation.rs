@@ -116,6 +116,8 @@ pub struct Welcome {
     pub release: Release,
     /// The store's `--copy`.
     pub declared_copy: Since<17, Option<String>>,
+    /// The disk may be a copy, has no mark at its end to show that it is whole, and hasn't been led yet.
+    pub may_be_cut_short: Since<18, bool>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_env::{Side, Stream};
 use shoal_format::codec;
@@ -94,6 +95,9 @@ pub async fn negotiate(
                         copy: state.copy.clone(),
                         release: release.clone(),
                         declared_copy: Since(shared.declared_copy.get().cloned()),
+                        may_be_cut_short: Since(
+                            shared.is_end_in_doubt.load(SeqCst) && !gate.has_had_writer.load(SeqCst),
+                        ),
                     }
                 };
                 let verdict =

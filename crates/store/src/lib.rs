@@ -57,6 +57,7 @@ struct Shared {
     medium: Arc<dyn Medium>,
     /// The process's `--copy`.
     declared_copy: OnceLock<String>,
+    is_end_in_doubt: std::sync::atomic::AtomicBool,
     listed_stores: OnceLock<Vec<String>>,
     witness: OnceLock<Witness>,
     failure: OnceLock<io::Error>,
@@ -120,6 +121,7 @@ impl Store {
             env: env.clone(),
             medium,
             declared_copy: OnceLock::new(),
+            is_end_in_doubt: false.into(),
             listed_stores: OnceLock::new(),
             witness: OnceLock::new(),
             failure: OnceLock::new(),
@@ -159,6 +161,11 @@ impl Store {
     /// since nothing else tells a copy from an original that was moved. The volume itself then never uses the disk.
     pub fn declare_copy(&self, name: &str) {
         self.shared.declared_copy.get_or_init(|| name.into());
+    }
+
+    /// Tells servers and claims that the disk may be half a copy, so that they read the volume before it opens.
+    pub fn doubt_end(&self) {
+        self.shared.is_end_in_doubt.store(true, SeqCst);
     }
 
     /// The addresses that the configuration lists. A further disk's store looks for the first there too.

@@ -175,6 +175,10 @@ impl Lineage for Offline {
         Ok(())
     }
 
+    async fn may_be_cut_short(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     async fn mark_end(&self, _: &Label) -> Result<()> {
         Ok(())
     }

@@ -146,6 +146,7 @@ struct NbdDisk {
     copy: Option<Fork>,
     /// The store's `--copy`.
     declared_copy: Option<String>,
+    may_be_cut_short: bool,
     data: Link,
     control: Link,
     end: Arc<OnceLock<Error>>,
@@ -164,6 +165,7 @@ impl NbdDisk {
             bounds: Bounds { disk: store.name.clone(), size: welcome.size, access },
             copy: welcome.copy.clone(),
             declared_copy: welcome.declared_copy.0.clone(),
+            may_be_cut_short: welcome.may_be_cut_short.0,
             data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
             control: Link::start(Dialler::new(&store, access), None, link::CONTROL_PATIENCE, &end),
             store,
@@ -280,6 +282,10 @@ impl Lineage for NbdDisk {
         self.refuse_undeclared(copy)?;
         self.ask(Control::Enlist((label.index == 0).then_some(label.volume), copy.cloned())).await?;
         if self.attend(None).await?.is_some() { self.until_enrolled().await } else { Ok(()) }
+    }
+
+    async fn may_be_cut_short(&self) -> Result<bool> {
+        Ok(self.may_be_cut_short)
     }
 
     async fn mark_end(&self, _: &Label) -> Result<()> {

@@ -452,6 +452,10 @@ impl Lineage for RbdDisk {
         .await
     }
 
+    async fn may_be_cut_short(&self) -> Result<bool> {
+        self.ask(|record| Ok(!tail::is_announced(&record.image)? && stamp::judge(record)?.is_err())).await
+    }
+
     async fn mark_end(&self, label: &Label) -> Result<()> {
         self.0.term()?;
         let (image, end) = (self.0.image.clone(), HEADER_BYTES + label.size);

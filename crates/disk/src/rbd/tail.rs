@@ -44,6 +44,10 @@ fn announced(image: &Image) -> io::Result<Option<(u64, Vec<u8>)>> {
     Ok(tail.map(|tail| (tail, head)))
 }
 
+pub fn is_announced(image: &Image) -> io::Result<bool> {
+    Ok(announced(image)?.is_some())
+}
+
 pub fn is_missing(image: &Image) -> io::Result<bool> {
     announced(image)?
         .map_or(Ok(false), |(tail, head)| Ok(tail >= image.size || image.read(tail, 512)? != head))

@@ -279,6 +279,11 @@ impl Lineage for Handle {
         Ok(())
     }
 
+    async fn may_be_cut_short(&self) -> Result<bool> {
+        pass_on!(self.may_be_cut_short());
+        Ok(false)
+    }
+
     async fn mark_end(&self, label: &Label) -> Result<()> {
         pass_on!(self.mark_end(label));
         Ok(())

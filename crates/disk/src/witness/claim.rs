@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use shoal_env::Env;
-use shoal_format::witness::{Claim, ClaimKind, why_other_line};
+use shoal_format::witness::{Claim, ClaimKind, Phase, why_other_line};
 
 use super::{Labelled, PAUSE};
 use crate::added::{copy_id, may_be_anothers};
@@ -21,16 +21,33 @@ const BEATS: Duration = Duration::from_secs(1);
 const TURN_TIME: Duration = Duration::from_secs(30);
 /// A disk that was left behind may well be gone, so it is waited for no longer.
 const FORMER_TIME: Duration = Duration::from_secs(20);
+/// For a volume that is read whole.
+const CACHE_BYTES: u64 = 512 << 20;
 
 /// Returns once the volume is open. If it is refused, nothing has changed. One that is interrupted must be given again.
 /// With the name of a `copy`, it changes no disk but that copy's.
 pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: Option<&str>) -> Result<()> {
+    claim_after(env, devices, claim, copy, &|_| Box::pin(async { Ok(()) })).await
+}
+
+/// The same. If a disk [may be half a copy](crate::Lineage::may_be_cut_short), `inspect` is given the volume once nothing
+/// else stands in the way, and may refuse the claim. A claim of a copy is exempt, since that is how one is salvaged.
+pub async fn claim_after<'a>(
+    env: &Env,
+    devices: &[Arc<dyn Device>],
+    claim: &Claim,
+    copy: Option<&str>,
+    inspect: &(dyn Fn(Volume) -> BoxFuture<'a, Result<()>> + Sync),
+) -> Result<()> {
     let _turn = take_turn(env, devices).await?;
     let named = Labelled::open_all(devices).await?;
     let first = named[0].clone();
     let claim = &Claim { kind: within_copy(&claim.kind, copy, &first)?, ..claim.clone() };
     let disks = Disks::find(env, named, &claim.kind).await?;
     let further = Vec::from_iter(disks.all().skip(1).filter(|it| !it.is_removed()));
+
+    let unproven = disks.if_unproven().await?.filter(|_| !matches!(claim.kind, ClaimKind::Copy(_)));
+    let refuse_unless_whole = || OptionFuture::from(unproven.clone().map(inspect));
 
     let stays_in_line = claim.kind.copy(first.disk.copy().as_ref()).map(|it| it.id) == copy_id(&*first.disk);
     if claim.kind.overrules() && stays_in_line {
@@ -43,6 +60,7 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
         if !rolled_back.is_empty() && first.why_closed().await?.is_none() {
             refuse_disks_in_use(env, &Vec::from_iter(&disks.formers), &claim.kind).await?;
             disks.judge(&rolled_back, claim).await?;
+            refuse_unless_whole().await.transpose()?;
             disks.give(env, &rolled_back, claim).await?;
             return disks.close_formers(env).await;
         }
@@ -63,6 +81,7 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
     }
     refuse_disks_in_use(env, &idle, &claim.kind).await?;
     disks.judge(&further, claim).await?;
+    refuse_unless_whole().await.transpose()?;
     disks.give(env, &further, claim).await?;
     if is_rbd(first.device.name()) {
         // A rival, or the former leader, can still have it refused here. They need the former disks until then.
@@ -71,6 +90,24 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim, copy: 
     }
     disks.close_formers(env).await?;
     first.disk.claim(&first.label, claim).await
+}
+
+/// The volume, for reading, if `first` is closed, would open without a claim, and has a disk that may be half a copy.
+pub async fn unproven_volume(
+    env: &Env,
+    devices: &[Arc<dyn Device>],
+    first: &Labelled,
+) -> Result<Option<Volume>> {
+    if first.disk.attend(None).await?.is_none_or(|call| call.phase != Phase::Vouching) {
+        return Ok(None);
+    }
+    let finding = async { Disks::find(env, Labelled::open_all(devices).await?, &ClaimKind::Latest).await };
+    // A first disk that is beyond doubt doesn't wait for the others.
+    let disks = match first.disk.may_be_cut_short().await? {
+        true => Some(finding.await?),
+        false => env.timeout(BEATS, finding).await.ok().and_then(Result::ok),
+    };
+    OptionFuture::from(disks.as_ref().map(Disks::if_unproven)).await.unwrap_or(Ok(None))
 }
 
 /// Waits for other claims to end, and holds off later ones until the result is dropped. Two could each get some of the disks.
@@ -161,8 +198,17 @@ impl Disks {
             return Ok(());
         }
         notes::require_together(&Vec::from_iter(self.all().map(|it| (&*it.disk, &it.label)))).await?;
-        let chain = self.chain.iter().map(|it| (it.disk.clone(), it.label));
-        refuse_old_among(&Volume::new(chain.collect(), 0)).await.map(drop)
+        refuse_old_among(&self.volume(0)).await.map(drop)
+    }
+
+    fn volume(&self, cache_bytes: u64) -> Volume {
+        Volume::new(self.chain.iter().map(|it| (it.disk.clone(), it.label)).collect(), cache_bytes)
+    }
+
+    /// Their volume, if any of them may be half a copy.
+    async fn if_unproven(&self) -> Result<Option<Volume>> {
+        let doubts = try_join_all(self.chain.iter().map(|it| it.disk.may_be_cut_short())).await?;
+        Ok(doubts.contains(&true).then(|| self.volume(CACHE_BYTES)))
     }
 
     /// Gives it to them, and has the first disk note which were taken. A disk that they replace may be out of reach, or

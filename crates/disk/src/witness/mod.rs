@@ -20,7 +20,7 @@ use shoal_format::witness::{
     FormerNotes, Line, Member, Note, Notes, Phase, Report, Role, RollCall, Stance, WitnessId,
 };
 
-pub use self::claim::claim;
+pub use self::claim::{claim, claim_after, unproven_volume};
 pub use self::first::Labelled;
 use crate::{Disk, Error, Result};
 

@@ -163,13 +163,35 @@ impl BlockDevice {
         read(&self.file, self.tail_offset(), SECTOR).ok().map(|sector| decode_count(&sector))
     }
 
-    fn refuse_partial_copy(&self) -> io::Result<()> {
-        let allowed = read(&self.file, TAILS_OFFSET, 2 * COUNT_BYTES as u64).unwrap_or_default();
+    /// Whether the tail goes with the header. `None` if there is none to go by.
+    fn has_right_tail(&self) -> Option<bool> {
+        let allowed = read(&self.file, TAILS_OFFSET, 2 * COUNT_BYTES as u64).ok()?;
         let allowed = Vec::from_iter(allowed.chunks(COUNT_BYTES).map(decode_count));
-        if allowed.is_empty()
-            || allowed.contains(&0)
-            || self.tail().is_none_or(|tail| allowed.contains(&tail))
-        {
+        self.tail().filter(|_| !allowed.contains(&0)).map(|tail| allowed.contains(&tail))
+    }
+
+    /// Whether its end has shown that it isn't half a copy.
+    pub fn is_surely_whole(&self) -> bool {
+        self.has_right_tail() == Some(true)
+    }
+
+    /// Where it first differs from the device at `original`, if that has the same header, and so is of the same moment.
+    pub fn first_difference_from(&self, original: &Path) -> io::Result<Option<u64>> {
+        let (original, end) = (File::open(original)?, HEADER_BYTES + self.size);
+        for offset in (0..end).step_by(HEADER_BYTES as usize) {
+            let len = HEADER_BYTES.min(end - offset);
+            // A bad sector may be why the original is being replaced.
+            if let Ok(theirs) = read(&original, offset, len)
+                && theirs != read(&self.file, offset, len)?
+            {
+                return Ok(Some(offset).filter(|offset| *offset > 0));
+            }
+        }
+        Ok(None)
+    }
+
+    fn refuse_partial_copy(&self) -> io::Result<()> {
+        if self.has_right_tail() != Some(false) {
             return Ok(());
         }
         let why = "its end doesn't go with its start, so it is a copy that was cut short; copy the whole device again. \
