@@ -30,7 +30,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F141 | A mount can vanish, and bare what it covered, if another node renames a directory above it while its own node is paused, and a program asks for the old name just as that node resumes. Mount it again | [Yes](F141-a-new-directory-dropped-a-mount.md): keep paths out after a lapse, until the kernel has followed | `mount-vanishes-on-a-paused-node` |
 | F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): deny the directory's permissions, and not its name | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
 | | **Wrong answers** | | |
-| F121 | If the disk fails reads for over half a second as a node hears of another's `rename`, `chown` or truncation, its `getcwd`, checks of ownership and `FIONREAD` stay old until just after reads work again | [Only](F121-failed-read-loses-a-notice.md) by holding that change up for as long | `notice-while-reads-still-fail` |
 | F110 | `IN_CLOSE_WRITE` comes when a mapped file's descriptor is closed, and not after its last store. A read lease is granted meanwhile. Unmap before closing | [None](F110-closed-while-mapped.md) that fails no other program | `closed-for-writing-while-mapped` |
 | F111 | On a mount that root didn't make, and to which its node has no path, an unseen caller can win a `rename` that another node has won too. It must be starved for a quarter of a second, while another caller finds the file by a new name. Don't move or detach such a mount | [Only](F111-rename-wins-twice.md) by refusing that file for good | `long-starved-rename-wins-twice-on-a-detached-mount` |
 | F106 | An `lseek` to the end can give a size above 2⁶², if its caller is outside the node's PID namespace, and is starved from its answer until the node's lease has ended | [None is known](F106-seek-gives-an-endless-size.md) | `unseen-seek-on-a-paused-node` |

@@ -16,14 +16,22 @@ mend_reads() {
     kill -STOP "$store"; sleep 0.1; kill "$tracer"; wait "$tracer"; kill -CONT "$store"
     tracer=
 }
-# ARGUMENT... Runs the Python program on standard input, in which `disk("fail")` and `disk("mend")` do the above. Ends the trial as that ends.
+# ARGUMENT... Runs the Python program on standard input, in which `disk("fail")` and `disk("mend")` do the above.
+# `Outcome(call)` makes a call on another thread, for one that may wait until the disk is mended. Ends the trial as that ends.
 with_python() {
     { cat <<PYTHON; cat; } >"$top/program.py"
-import os, sys, time
+import os, sys, threading, time
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 def disk(order):
     open("$top/" + order, "w").close()
     while os.path.exists("$top/" + order): time.sleep(0.02)
+class Outcome(threading.Thread):
+    def __init__(self, call, patience=0.5):
+        super().__init__(daemon=True); self.call, self.error = call, None
+        self.start(); self.join(patience)
+    def run(self):
+        try: self.call()
+        except OSError as error: self.error = error
 def sync(mount):
     top = os.open(mount, os.O_RDONLY); os.fsync(top); os.close(top)
 PYTHON

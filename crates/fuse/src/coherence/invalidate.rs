@@ -297,9 +297,11 @@ impl OuterCache for Revoker {
         self.mounted.get().and_then(Weak::upgrade).inspect(|mounted| mounted.cordons.end(id));
     }
 
-    fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {
+    fn follow_move(&self, ino: Ino) -> BoxFuture<'static, bool> {
         let mounted = self.mounted.get().and_then(Weak::upgrade);
-        OptionFuture::from(mounted.map(|mounted| mounted.follow_with_submounts(ino))).map(drop).boxed()
+        OptionFuture::from(mounted.map(|mounted| mounted.follow_with_submounts(ino)))
+            .map(|it| it != Some(false))
+            .boxed()
     }
 
     fn follow_all_moves(&self) -> BoxFuture<'static, ()> {

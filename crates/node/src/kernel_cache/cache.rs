@@ -37,8 +37,9 @@ pub trait OuterCache: Send {
     fn end_cordon(&self, _id: u64) {}
 
     /// Resolves once it has this file in its present place, if it is a directory, or has given up for now.
-    fn follow_move(&self, _: Ino) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
+    /// False if it has tried and failed.
+    fn follow_move(&self, _: Ino) -> BoxFuture<'static, bool> {
+        Box::pin(async { true })
     }
 
     /// The same, for every directory that it has.

@@ -1,5 +1,7 @@
 //! Keeps true what the kernel never lets run out: who owns a file, where a directory is, and how long an open file is (`sizes`).
 //! It goes by those without asking, so it must be told. `server/members/notices.rs` tells us when.
+//!
+//! The change waits for our answer. That isn't given while a failed read keeps the kernel from being told, however long that lasts.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +13,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use shoal_env::{Instant, Lane};
 use shoal_format::Ino;
 use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
+use tracing::warn;
 
 use super::size::take_size;
 use super::{PageUse, Side};
@@ -41,6 +44,16 @@ impl Topic {
 }
 
 type Subject = (Ino, Topic);
+
+/// How a look has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Looked {
+    /// The kernel was seen to have the present attributes.
+    TakenIn,
+    /// It couldn't be made, or the kernel disregarded it.
+    Unsure,
+    TooLong,
+}
 
 #[derive(Default)]
 pub struct Notices {
@@ -106,9 +119,11 @@ impl State {
                 let taking = self.begin_taking(&[ino]);
                 take_size(self.core.clone(), ino, size).map(move |()| drop(taking)).boxed()
             }
-            None => self.look_until_read(move |state| match topic {
+            None => self.look_until_read(ino, move |state| match topic {
+                // The kernel may forget it while reads fail.
+                _ if !state.promises.has(ino) => None,
                 Topic::Shorter => Some(state.take_shorter(ino).boxed()),
-                Topic::Owner => Some(state.look_again(ino).map(drop).boxed()),
+                Topic::Owner => Some(state.take_owner(ino).boxed()),
                 _ => state.promises.cache().map(|cache| cache.follow_move(ino)),
             }),
         };
@@ -129,16 +144,17 @@ impl State {
         });
     }
 
-    /// Makes a look, and makes it again for as long as reads fail beside it. Soon that goes on in the background,
-    /// since a node that can't read would hold up every such change.
+    /// Makes a look, and makes it again for as long as reads fail beside it. Those may be anybody's, as of another file that is
+    /// damaged. So once a look says that it has succeeded this resolves, and any further ones go on in the background.
     fn look_until_read(
         &self,
-        look: impl Fn(&State) -> Option<BoxFuture<'static, ()>> + Send + 'static,
+        ino: Ino,
+        look: impl Fn(&State) -> Option<BoxFuture<'static, bool>> + Send + 'static,
     ) -> BoxFuture<'static, ()> {
         let (env, core, lease) = (self.env.clone(), self.core.clone(), self.lease());
         let (first, mut failures) = (look(self), self.notices.failed_reads);
         async move {
-            OptionFuture::from(first).await;
+            let mut has_succeeded = OptionFuture::from(first).await != Some(false);
             let counter = core.clone();
             let mut has_failed = move || {
                 let count = counter.upgrade().map(|core| core.with(|state| state.notices.failed_reads));
@@ -147,17 +163,24 @@ impl State {
             if !has_failed() {
                 return;
             }
-            let (clock, began, (looking, ended)) = (env.clone(), env.now(), oneshot::channel::<()>());
+            let (clock, began, (holding, mut released)) = (env.clone(), env.now(), oneshot::channel::<()>());
             env.detach(Lane::Prompt, async move {
+                let mut holding = Some(holding);
                 loop {
-                    clock.sleep(LONG_LOOK.max((clock.now() - began) / 16)).await;
-                    OptionFuture::from(core.upgrade().and_then(|core| core.with(|state| look(state)))).await;
+                    holding.take_if(|_| has_succeeded);
+                    let longest = if holding.is_some() { lease / 4 } else { Duration::MAX };
+                    clock.sleep(LONG_LOOK.max(longest.min((clock.now() - began) / 16))).await;
+                    let looking = core.upgrade().and_then(|core| core.with(|state| look(state)));
+                    has_succeeded = OptionFuture::from(looking).await != Some(false);
                     if !has_failed() {
-                        return drop(looking);
+                        return;
                     }
                 }
             });
-            let _ = env.timeout(lease / 8, ended).await;
+            if env.timeout(lease, &mut released).await.is_err() {
+                warn!(%ino, "another node's change of this inode waits until this node can read it from the disk");
+                let _ = released.await;
+            }
         }
         .boxed()
     }
@@ -166,7 +189,7 @@ impl State {
     /// for other nodes' looks, which may be waiting likewise. So we leave the look to finish by itself.
     ///
     /// It can also wait for a page whose read lacks space. The size is in by then, so a second look ends at once.
-    fn take_shorter(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
+    fn take_shorter(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
         let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_at_size(ino).shared());
         let is_behind_own = move |State { promises, .. }: &mut State| {
             promises.pages.has(ino, &PageUse::Truncating)
@@ -183,26 +206,35 @@ impl State {
         };
         async move {
             let mut second = None;
-            while env.timeout(LONG_LOOK, looking.clone()).await.is_err() {
+            loop {
+                if let Ok(looked) = env.timeout(LONG_LOOK, looking.clone()).await {
+                    return looked == Looked::TakenIn;
+                }
                 let core = core.upgrade();
                 second = second.or_else(|| core.as_ref()?.with(look_past));
-                if second.clone().and_then(FutureExt::now_or_never) == Some(true)
+                if second.clone().and_then(FutureExt::now_or_never).is_some_and(|it| it != Looked::TooLong)
                     || core.is_none_or(|core| core.with(is_behind_own))
                 {
-                    return env.detach(Lane::Prompt, looking.map(drop));
+                    env.detach(Lane::Prompt, looking.map(drop));
+                    return true;
                 }
             }
         }
     }
 
-    /// False if it took too long.
-    pub(crate) fn look_again(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+    /// A cache that can't refresh has nothing to gain from another try.
+    fn take_owner(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+        let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
+        self.look_again(ino).map(move |looked| looked == Looked::TakenIn || !can_refresh)
+    }
+
+    pub(crate) fn look_again(&self, ino: Ino) -> impl Future<Output = Looked> + use<> {
         let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
         self.look_by(ino, self.promises.refresh(vec![ino]).filter(|_| can_refresh))
     }
 
     /// The same, for the size of an open file. That needs no root.
-    pub(crate) fn look_at_size(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+    pub(crate) fn look_at_size(&self, ino: Ino) -> impl Future<Output = Looked> + use<> {
         self.look_by(ino, self.promises.cache().map(|cache| cache.refresh_size(ino)))
     }
 
@@ -210,21 +242,23 @@ impl State {
         &self,
         ino: Ino,
         looking: Option<BoxFuture<'static, bool>>,
-    ) -> impl Future<Output = bool> + use<> {
+    ) -> impl Future<Output = Looked> + use<> {
         // Long enough to wait out a dead node that holds the file.
         let (env, patience) = (self.env.clone(), 2 * self.lease());
         let settling = self.promises.cache().map(|cache| cache.settle(vec![ino]));
         let core = self.core.clone();
         let setting_right = async move {
-            if OptionFuture::from(looking).await != Some(true)
-                && let Some(core) = core.upgrade()
-            {
+            if OptionFuture::from(looking).await == Some(true) {
+                return Looked::TakenIn;
+            }
+            if let Some(core) = core.upgrade() {
                 core.raise_to_true_size(ino).await;
             }
+            Looked::Unsure
         };
         async move {
             OptionFuture::from(settling).await;
-            env.timeout(patience, setting_right.boxed()).await.is_ok()
+            env.timeout(patience, setting_right.boxed()).await.unwrap_or(Looked::TooLong)
         }
     }
 
@@ -232,11 +266,13 @@ impl State {
     pub fn look_at_all_again(&mut self) {
         self.programs.note_gap();
         if self.promises.cache().is_some() {
-            let following = self.look_until_read(|state| Some(state.promises.cache()?.follow_all_moves()));
-            let looking = self.look_until_read(|state| {
+            let following = self.look_until_read(Ino::ROOT, |state| {
+                Some(state.promises.cache()?.follow_all_moves().map(|()| true).boxed())
+            });
+            let looking = self.look_until_read(Ino::ROOT, |state| {
                 let (cache, inos) = (state.promises.cache()?, state.promises.inodes());
                 let (settling, looking) = (cache.settle(inos.clone()), cache.refresh(inos));
-                Some(settling.then(|()| looking).map(drop).boxed())
+                Some(settling.then(|()| looking).map(|_| true).boxed())
             });
             [following, looking].into_iter().for_each(|work| self.env.detach(Lane::Prompt, work));
         }
@@ -250,7 +286,7 @@ impl Node {
         self.env().detach(Lane::Prompt, async move {
             core.env.sleep(LONG_LOOK).await;
             core.with(|state| {
-                state.look_until_read(move |state| Some(state.look_at_size(ino).map(drop).boxed()))
+                state.look_until_read(ino, move |state| Some(state.look_at_size(ino).map(|_| true).boxed()))
             })
             .await
         });

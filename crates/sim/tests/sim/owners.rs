@@ -25,8 +25,8 @@ impl OuterCache for Kernel {
         ready(true).boxed()
     }
 
-    fn follow_move(&self, dir: Ino) -> BoxFuture<'static, ()> {
-        self.refresh(vec![dir]).map(drop).boxed()
+    fn follow_move(&self, dir: Ino) -> BoxFuture<'static, bool> {
+        self.refresh(vec![dir])
     }
 }
 

@@ -28,6 +28,7 @@ use crate::ops::Mounted;
 use crate::reentry::find_mount::ONLY_PATH;
 use crate::reentry::open_inode;
 use crate::reentry::open_inode::{Target, Trail};
+use crate::reentry::own_lookup::Progress;
 use crate::{caller, reentry};
 
 /// Our lookup waits for the caller only if we have mistaken what the caller is doing.
@@ -86,41 +87,49 @@ impl Mounted {
     ///
     /// The other node's kernel has its own locks meanwhile. So we don't wait long for a rename of ours, which may wait for those.
     /// The old name then stays behind its cordon until the kernel has followed.
-    pub async fn follow_move(self: Arc<Self>, dir: Ino) {
+    ///
+    /// False if it has tried and failed.
+    pub async fn follow_move(self: Arc<Self>, dir: Ino) -> bool {
         if !self.known.has_parent(dir) {
-            return;
+            return true;
         }
         let (mounted, env) = (self.clone(), self.node.env());
-        let [(finding, found), (ending, mut ended)] = [(); 2].map(|()| oneshot::channel::<()>());
+        let [(finding, found), (ending, mut ended)] = [(); 2].map(|()| oneshot::channel::<bool>());
         let lease = self.node.lease().1;
         let until = env.now() + lease;
         let cordons = self.known.place(dir).map(|(parent, _)| self.cordons.keep(parent, env.now()));
         env.detach(Lane::Prompt, async move {
             mounted.lent_names.outwait_overdue(mounted.node.env().now()).await;
-            let is_astray = mounted.is_left_astray(dir).await == Ok(true);
-            drop(finding);
-            if is_astray {
-                mounted.keep_putting_in_place(dir, until).await;
-            }
+            let is_astray = mounted.is_left_astray(dir).await;
+            let _ = finding.send(is_astray.is_ok());
+            let is_in_place = match is_astray {
+                Ok(true) => mounted.keep_putting_in_place(dir, until).await,
+                found => found.is_ok(),
+            };
             mounted.wait_for_droppers().await;
             cordons.into_iter().flatten().for_each(|id| mounted.cordons.end(id));
-            drop(ending);
+            let _ = ending.send(is_in_place);
         });
         // So far it needs none of the kernel's locks.
-        let _ = env.timeout(lease, found).await;
-        while env.timeout(5 * TICK, &mut ended).await.is_err()
-            && env.now() < until
-            && !self.moves.is_announcing_a_rename()
-        {}
+        let is_found = matches!(env.timeout(lease, found).await, Ok(Ok(true)));
+        loop {
+            match env.timeout(5 * TICK, &mut ended).await {
+                Ok(is_in_place) => return is_in_place == Ok(true),
+                Err(_) if env.now() >= until => return false,
+                Err(_) if self.moves.is_announcing_a_rename() => return is_found,
+                Err(_) => {}
+            }
+        }
     }
 
     /// A try that fails slowly has met a lock of the kernel's, whose holder may only be starved. One that fails at once has no way there.
-    async fn keep_putting_in_place(&self, dir: Ino, until: Instant) {
+    async fn keep_putting_in_place(&self, dir: Ino, until: Instant) -> bool {
         let env = self.node.env();
         loop {
             let began = env.now();
-            if self.put_in_place(dir, 0).await || !(began + PATIENCE..until).contains(&env.now()) {
-                return;
+            let is_in_place = self.put_in_place(dir, 0).await;
+            if is_in_place || !(began + PATIENCE..until).contains(&env.now()) {
+                return is_in_place;
             }
         }
     }
@@ -166,7 +175,7 @@ impl Mounted {
     async fn is_left_astray(&self, dir: Ino) -> Result<bool> {
         let found = self.node.whereabouts(dir).await;
         if found == Err(Error::NotFound) {
-            Box::pin(self.drop_name(dir)).await;
+            Box::pin(self.drop_name(dir)).await?;
         }
         self.differs_from(found)
     }
@@ -179,11 +188,17 @@ impl Mounted {
         }
     }
 
-    async fn drop_name(&self, dir: Ino) {
+    /// Fails if the kernel can't get as far as the name, since its parent can't be read.
+    async fn drop_name(&self, dir: Ino) -> Result<()> {
         if let Some((parent, name)) = self.known.place(dir) {
-            self.look_up_own(parent, name).await.progress(self.node.env()).await;
+            if self.look_up_own(parent, name).await.progress(self.node.env()).await == Progress::Failed
+                && let Err(error @ Error::Disk(_)) = self.node.glance(parent).await
+            {
+                return Err(error);
+            }
             self.known.unname(dir);
         }
+        Ok(())
     }
 
     async fn is_astray(&self, dir: Ino) -> Result<bool> {

@@ -30,7 +30,7 @@ pub struct OldNames {
 
 impl Mounted {
     /// [`Self::follow_move`], for the notice that a rename is waiting on.
-    pub async fn follow_with_submounts(self: Arc<Self>, dir: Ino) {
+    pub async fn follow_with_submounts(self: Arc<Self>, dir: Ino) -> bool {
         let (names, until) = (&self.old_names, self.node.lease().0);
         let asked = names.all.lock().iter().find(|(_, (of, _))| *of == dir).map(|(place, _)| place.clone());
         let place = match asked.clone().or_else(|| self.known.place(dir)) {
@@ -50,8 +50,9 @@ impl Mounted {
         } else {
             Some(self.close_gates(local_barrier::OURSELVES, &[(place.0, &place.1)]).await)
         };
-        self.clone().follow_move(dir).await;
+        let has_followed = self.clone().follow_move(dir).await;
         names.all.lock().remove(&place);
+        has_followed
     }
 
     /// The directory that the kernel has where `dir` now is, if it may have mounts beneath it. After an exchange, whichever is looked up first drops the other.

@@ -27,6 +27,7 @@ use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange};
 
 use super::Side;
+use super::notices::Looked;
 use crate::ops::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
@@ -201,7 +202,7 @@ impl Node {
             })
         });
         if let Some((before, looking)) = doubt {
-            if !Box::pin(looking).await {
+            if Box::pin(looking).await == Looked::TooLong {
                 Box::pin(self.core.raise_to_true_size(ino)).await;
             }
             self.core.with(|state| (doubted(state) == before).then(|| state.sizes.doubted.remove(&ino)));
