@@ -1,4 +1,4 @@
-# F324: a paused writer overwrote a program that had started meanwhile (open for mappings)
+# F324: a paused writer overwrote a program that had started meanwhile
 
 **Found by** an independent test of locks. 0.2.0 has it too.
 
@@ -17,7 +17,18 @@ A caller that is only trying to start the file looks the same as one that has, s
 
 **Cost.** One round trip for each such file after a lapse, and a quarter of a second for each refusal.
 
-**What is left.** Stores to a mapping. To refuse their write-back would lose them. To fail the fault would give `SIGBUS` to that node's mere readers too, since a fault doesn't say which it is.
-The fault could wait until the program ends. That wasn't built: it would keep a page locked for as long, and other nodes' recalls would have to go round it.
+## Stores to a mapping
 
-**Tests.** `paused-writer-overwrites-a-program`. `paused-mapper-overwrites-a-program` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Refuse the write-back | It loses a store that has been made |
+| Fail the fault | `SIGBUS` for that node's mere readers too, since a fault doesn't say which it is |
+| **Hold the fault up until the program ends** | Built |
+
+A node without a lease has lost all its pages, so every later store begins with a fault. A fault for a page that could be stored to now makes the same check as a write, in the transaction that gives the page (`node/ops/read.rs`). A check before that transaction could be overtaken by a second lapse.
+
+We had feared that a page which stays locked for hours would hold up recalls. It doesn't: the fault counts as a read that waits for a lock, and drops already go round those. While it waits it holds the file's lock only shared, so the running program keeps its pages. To retry the fault itself would have taken them away each time.
+
+**Cost.** Two lookups in a map for each such fault on a file that has had an execute bit, and one round trip after a lapse. While the program runs, the node asks again at each heartbeat. Loads wait as well as stores, in any mapping of that file on that node, since they share the pages. `read` doesn't wait, and a waiting program can be killed.
+
+**Tests.** `paused-writer-overwrites-a-program` and `paused-mapper-overwrites-a-program`. The second used to expect `ETXTBSY` from a store, which has no way to give an error. It now asks the running program for its text.

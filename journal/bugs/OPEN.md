@@ -44,7 +44,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | D32 | A `write` of over 1 MiB can be mixed with another node's, even with `O_APPEND`. Take a file lock round it | [None is known](D30-D35-limits-that-are-bugs.md) | `long-appends-interleave` |
 | D33 | `inotify` and leases see only their own node, so `F_SETLEASE` grants a write lease on a file that is open elsewhere. Use file locks, and `shoal changes` | [None is known](D30-D35-limits-that-are-bugs.md) | `lease-ignores-another-node` |
 | D3 | If a running program's machine is cut off beyond `absence_timeout`, other nodes can write to its file with no `ETXTBSY`. Replace programs by `rename` | [No](D3-running-program-overwritten.md): it looks like a loss of power | `running-program-cut-off-for-too-long` |
-| F324 | A program can be started while its file is open for writing on a node without a lease. That node's writes then give `ETXTBSY`, but its stores to a mapping change the program. Unmap a program before it is run | [Perhaps](F324-a-paused-writer-overwrote-a-program.md): hold up that mapping's faults | `paused-mapper-overwrites-a-program` |
 | F233 | While a quota is set or removed around a full tree, a file with over 33 names, or over 256 levels deep, can be moved or linked into that tree. Set the outer quota first | [Perhaps](F233-an-outer-quota-lifted-an-inner-one.md): read them all | None yet |
 | D2 | After a truncation, a private mapping keeps the pages beyond the new end that it had stored to. A local file system drops them. Map the file again | Only by giving up [the hidden mount](../decisions/pages-on-a-hidden-mount.md) | `private-page-outlasts-a-truncation` |
 | U9 | If a firewall keeps the servers from a warden's port, a leader doesn't wait for a node that was stopped with its warden before that server started. Mapped pages there go stale. Let the servers reach every port of the nodes | [No](U9-warden-behind-a-firewall.md): it looks like a loss of power | `warden-behind-a-firewall-and-a-new-server` |

@@ -65,7 +65,7 @@ impl Mounted {
         self.revoker.page_readers.note((ino, inode.side()), thread);
         let read = || async {
             if let Some(held) = self.held.last() {
-                self.node.before_reading_pages((ino, inode.side()), bytes.clone(), held).await;
+                _ = self.node.before_reading_pages((ino, inode.side()), bytes.clone(), held).await;
             }
             read().await
         };

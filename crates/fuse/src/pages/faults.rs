@@ -18,6 +18,7 @@ use shoal_node::{Error, Reader, Result, Revocation, Side};
 
 use super::Lent;
 use super::pinned::Stowed;
+use crate::dispatch::fatal_signals::unless_dead;
 use crate::ops::Mounted;
 use crate::warden::sweep::Inode;
 
@@ -80,7 +81,15 @@ impl Mounted {
                 let merging = Box::pin(self.try_settle(lent, bytes.clone()));
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
-            let parts = node.read_parts(ino, bytes.start, len, reader).await?;
+            let parts = loop {
+                match node.read_parts(ino, bytes.start, len, reader).await {
+                    Err(Error::TextBusy) => {
+                        let waiting = Box::pin(unless_dead(node.env(), thread, node.outwait_program(ino)));
+                        node.before_reading_pages((ino, Side::Twin), bytes.clone(), waiting).await?
+                    }
+                    read => break read?,
+                }
+            };
             let parts = node.hide_uncopied(ino, bytes.start, parts);
             Box::pin(self.merge_into_fault(lent, bytes.clone(), parts)).await
         };

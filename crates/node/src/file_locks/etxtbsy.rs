@@ -2,7 +2,8 @@
 //!
 //! Whoever begins the one first notes that here, and then asks the nodes that have the file open whether they are doing
 //! the other. So of two that begin together, at least one is refused. For a node without a lease, its warden's word counts,
-//! or else the last list of programs that it gave the leader. Nothing speaks for its writers, so those ask again once it is back.
+//! or else the last list of programs that it gave the leader. Nothing speaks for its writers, so those ask again once it is back:
+//! a write is refused while the program runs, and a page that could be stored to isn't given until it has ended.
 //!
 //! A writer needn't ask about a file that has never had an execute bit. A change that comes by no handle, as the library's
 //! do, counts as a writer while it lasts, and the next needn't ask again unless somebody has wanted to run the file since.
@@ -18,6 +19,7 @@ use shoal_format::flags::Protection;
 use shoal_format::wire::{Call, Notice, Reply, Ticket, ToServer, Use};
 use shoal_format::{Ino, Key, KeyRange};
 
+use crate::kernel_cache::Side;
 use crate::ops::File;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Step, Txn};
@@ -168,7 +170,7 @@ impl State {
 }
 
 impl File {
-    /// Comes before its contents change. If this fails, the change is made again as a writer's, or refused.
+    /// Comes before its contents change, or can be stored to. If this fails, the change is made again as a writer's, or refused.
     pub(crate) fn check_not_running(&self, txn: &Txn) -> Step<()> {
         let Programs { users, idle, doubted, .. } = &txn.state.programs;
         let has_writer = || users.has((self.ino, Use::Writing)) && !doubted.contains(&self.ino);
@@ -204,6 +206,21 @@ impl Node {
             }
         }
         Err(Error::TextBusy)
+    }
+
+    /// For a fault that [`File::check_not_running`] has refused. Returns once it may be tried again: the program has ended, or
+    /// the file's pages could no longer be stored to.
+    pub async fn outwait_program(&self, ino: Ino) -> Result<()> {
+        let mut pause = BETWEEN_TRIES;
+        while self.core.with(|state| state.promises.needs_exclusive(ino, Side::Twin)) {
+            match self.begin_use_for(Some(ino), ino, Use::Writing).await {
+                Err(Error::TextBusy) => {}
+                outcome => return outcome.map(drop),
+            }
+            self.core.env.sleep(pause).await;
+            pause = self.core.settings.heartbeat.min(2 * pause);
+        }
+        Ok(())
     }
 
     /// As [`Node::begin_use`], with `pages_of` as for [`Core::transact_for`].

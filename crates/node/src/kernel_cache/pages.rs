@@ -418,9 +418,14 @@ impl Node {
     }
 
     /// For a wait that comes before these pages are read. Revocations go round them meanwhile.
-    pub async fn before_reading_pages(&self, (ino, side): (Ino, Side), bytes: Range<u64>, wait: impl Future) {
+    pub async fn before_reading_pages<T>(
+        &self,
+        (ino, side): (Ino, Side),
+        bytes: Range<u64>,
+        wait: impl Future<Output = T>,
+    ) -> T {
         let _pages = self.core.use_pages(ino, PageUse::Reading(side, bytes));
-        wait.await;
+        wait.await
     }
 
     /// The visible ones that the kernel is waiting for, and that we haven't begun to fetch.

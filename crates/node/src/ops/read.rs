@@ -40,6 +40,7 @@ pub enum Reader {
     Cache,
     /// Likewise its twin's. None of the pages, which have this size, may lie wholly beyond the end.
     /// `may_store` says that they are asked for through a handle that could be mapped for writing.
+    /// After [`Error::TextBusy`] it is for [`Node::outwait_program`].
     Twin {
         page: u64,
         may_store: bool,
@@ -272,6 +273,7 @@ impl Node {
                     }
                     if is_exclusive {
                         let file = File::load(txn, ino, Intent::Pass)?;
+                        file.check_not_running(txn)?;
                         file.prepare_for_write_back(txn, &read)?;
                         is_in_inode = file.fits_inode(txn.state, file.size);
                         let holes = holes_within(txn, &file, &plan.bytes)?;
