@@ -27,7 +27,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | U10 | From reading only: a revoked machine that takes over the first store's address can pose as the volume to a process that has never heard of the revocation. The cluster's key can't be revoked, so [give each machine its own](../../docs/deploying.md#a-key-for-each-machine). Searches don't ask security modules about each file. An unseen user 0 without capabilities can move a directory that another node has just put in place of its own | None is known | None: [not reproduced](U10-revocations-and-security-modules.md) |
 | S27 | Outside the mount's PID namespace, user 0 can list the names of `trusted.` attributes without `CAP_SYS_ADMIN`, though not read them. The kernel sends the same request for both. Run the node in the machine's own namespace | [No](S27-names-of-trusted-attributes.md), except by failing root's `cp -a` | `unseen-root-lists-trusted-names` |
 | F142 | A mount that covers a file stays on the old name if another node renames that file. The file can then be read under its new name. Cover its directory instead | [Perhaps](F142-mount-on-a-renamed-file.md), if nodes followed the names of files as they do those of directories | `mount-on-a-renamed-file` |
-| F141 | A mount can vanish, and bare what it covered, if another node renames a directory above it while its own node is paused, and a program asks for the old name just as that node resumes. Mount it again | [Yes](F141-a-new-directory-dropped-a-mount.md): keep paths out after a lapse, until the kernel has followed | `mount-vanishes-on-a-paused-node` |
 | F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): deny the directory's permissions, and not its name | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
 | | **Wrong answers** | | |
 | F110 | `IN_CLOSE_WRITE` comes when a mapped file's descriptor is closed, and not after its last store. A read lease is granted meanwhile. Unmap before closing | [None](F110-closed-while-mapped.md) that fails no other program | `closed-for-writing-while-mapped` |

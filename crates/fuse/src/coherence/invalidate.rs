@@ -309,6 +309,10 @@ impl OuterCache for Revoker {
         OptionFuture::from(mounted.map(Mounted::follow_all_moves)).map(drop).boxed()
     }
 
+    fn note_lapse(&self) {
+        self.mounted.get().and_then(Weak::upgrade).into_iter().for_each(Mounted::follow_after_lapse);
+    }
+
     fn can_refresh(&self) -> bool {
         reentry::can_look()
     }

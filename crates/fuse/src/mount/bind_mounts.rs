@@ -14,7 +14,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_env::{Env, Instant};
 
 use super::table;
-use crate::reentry::find_mount;
 
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(100);
 /// Searching gets one part in so many of a processor at most.
@@ -84,13 +83,11 @@ impl Copies {
 
 /// A new namespace inherits every mount at its place. That doesn't count, or any sandboxed program would slow the mount down.
 fn search((major, minor): (u32, u32)) -> bool {
-    let (device, mut namespaces, mut places) = (format!("{major}:{minor}"), BTreeSet::new(), BTreeSet::new());
-    // We come first, since another process of our namespace may have a root beneath which there is no mount.
-    for process in [std::process::id()].into_iter().chain(find_mount::processes()) {
-        if std::fs::read_link(format!("/proc/{process}/ns/mnt")).is_ok_and(|it| namespaces.insert(it)) {
-            let table = table::read(process).into_iter().flatten();
-            places.extend(table.filter(|mount| mount.device == device.as_bytes()).take(2).map(|it| it.at));
-        }
+    let (device, mut places) = (format!("{major}:{minor}"), BTreeSet::new());
+    for table in table::of_each_namespace() {
+        places.extend(
+            table.into_iter().filter(|mount| mount.device == device.as_bytes()).take(2).map(|it| it.at),
+        );
     }
     places.len() > 1
 }

@@ -2,6 +2,7 @@
 //!
 //! In a namespace of its own, any user can make that gigabytes long. So it is read a line at a time, against that user's budget.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -10,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::limits::memory::{Budget, Budgets, Taken};
+use crate::reentry::find_mount::processes;
 
 /// For all the tables of one user's processes that are held at once. An ordinary mount takes about 250 bytes.
 const MOST_BYTES: usize = 64 << 20;
@@ -51,6 +53,24 @@ pub fn read(process: impl std::fmt::Display) -> io::Result<Vec<Entry>> {
         }
         table.extend(parse(line.trim_ascii_end(), &budget));
     }
+}
+
+/// A table for each mount namespace in which we can see a process. This can wait for a process that is in `exec`.
+pub fn of_each_namespace() -> impl Iterator<Item = Vec<Entry>> {
+    let mut seen = BTreeSet::new();
+    // We come first, since another process of our namespace may have a root beneath which there is no mount.
+    [std::process::id()].into_iter().chain(processes()).filter_map(move |process| {
+        let namespace = std::fs::read_link(format!("/proc/{process}/ns/mnt")).ok()?;
+        if seen.contains(&namespace) {
+            return None;
+        }
+        let table = read(process);
+        // A process that has just ended leaves its namespace to the next.
+        if !table.as_ref().is_err_and(|why| why.kind() != io::ErrorKind::OutOfMemory) {
+            seen.insert(namespace);
+        }
+        table.ok()
+    })
 }
 
 /// Not the owner of its directory in `/proc`, which a process can make root.

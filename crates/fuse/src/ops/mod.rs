@@ -35,6 +35,7 @@ use crate::coherence::attrs::nlink::Unlinkers;
 use crate::coherence::dentries::cached_names::LentNames;
 use crate::coherence::dentries::dropping_threads::Droppers;
 use crate::coherence::dentries::last_lookup::Sightings;
+use crate::coherence::dentries::late_moves::LateMoves;
 use crate::coherence::dentries::local_barrier::Gates;
 use crate::coherence::dentries::mirror::Known;
 use crate::coherence::dentries::move_blockers::Moves;
@@ -82,6 +83,7 @@ pub struct Mounted {
     pub(crate) known: Arc<Known>,
     pub(crate) moves: Moves,
     pub(crate) old_names: submounts::OldNames,
+    pub(crate) late_moves: LateMoves,
     pub(crate) droppers: Droppers,
     pub(crate) lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
@@ -143,6 +145,7 @@ impl Mounted {
             known,
             moves,
             old_names: Default::default(),
+            late_moves: LateMoves::default(),
             droppers: Droppers::default(),
             lent_names: Arc::default(),
             gates: Arc::default(),

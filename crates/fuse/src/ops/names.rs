@@ -114,10 +114,18 @@ impl Mounted {
         let asked_about = self.known.directory_at(&place);
         let look = || self.retries.lookup(&self.node, thread, place.0, &place.1);
         let found = look().await;
+        if let Ok(_) | Err(Error::NotFound) = found {
+            let found = found.as_ref().ok().map(|found| found.ino);
+            if self.would_drop_protected(thread, &place, found).await {
+                found.inspect(|ino| self.withhold(*ino));
+                return Err(Error::Interrupted);
+            }
+        }
         let had = self.known.directory_at(&place).or(asked_about);
         match found {
             Err(Error::NotFound) => Err(Box::pin(self.refuse_old_name(thread, &place, had)).await),
             Ok(found) if self.would_drop_submounts(thread, asked_about, found.ino, &place.1).await => {
+                self.withhold(found.ino);
                 match Box::pin(self.refuse_old_name(thread, &place, asked_about)).await {
                     Error::NotFound => Box::pin(look()).await,
                     refusal => Err(refusal),

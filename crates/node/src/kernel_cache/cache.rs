@@ -47,6 +47,9 @@ pub trait OuterCache: Send {
         Box::pin(async {})
     }
 
+    /// A lease has come after a time without one, in which directories were moved without waiting for it.
+    fn note_lapse(&self) {}
+
     /// If not, [`OuterCache::raise_size`] is the best that it can do.
     fn can_refresh(&self) -> bool {
         true

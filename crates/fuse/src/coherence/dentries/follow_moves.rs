@@ -201,7 +201,7 @@ impl Mounted {
         Ok(())
     }
 
-    async fn is_astray(&self, dir: Ino) -> Result<bool> {
+    pub(super) async fn is_astray(&self, dir: Ino) -> Result<bool> {
         self.differs_from(self.node.whereabouts(dir).await)
     }
 
@@ -240,6 +240,7 @@ impl Mounted {
 
     /// False if it is no longer there. `None` if we give up.
     async fn look_until_moved(&self, above: &[Whereabouts], step: &Whereabouts, thread: u32) -> Option<bool> {
+        self.late_moves.outwait_survey().await;
         self.pause_lending();
         let (env, mut clearing) = (self.node.env(), None);
         let _following = self.moves.begin(Work::Following(env.now()));

@@ -5,6 +5,7 @@ pub mod cached_names;
 pub mod dropping_threads;
 pub mod follow_moves;
 pub mod last_lookup;
+pub mod late_moves;
 pub mod local_barrier;
 pub mod mirror;
 pub mod move_blockers;

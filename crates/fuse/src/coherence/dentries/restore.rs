@@ -31,6 +31,9 @@ impl Mounted {
         loop {
             let answer = read().await;
             let (now, is_ours) = (env.now(), reentry::is_calling(asker.thread));
+            if !is_ours && self.late_moves.outwait_survey().await {
+                continue;
+            }
             // A program may have a lock that the rename needs. Our own passers have none, so they wait for any number of renames.
             let is_let_in = is_ours || since.is_some_and(|since| now - since >= local_barrier::LONGEST);
             if is_let_in && !reentry::is_passing(asker.thread) {

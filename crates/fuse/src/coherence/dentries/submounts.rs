@@ -28,6 +28,13 @@ pub struct OldNames {
     changed: Signal,
 }
 
+/// Whose mounts count.
+pub(super) enum Namespaces {
+    Own,
+    /// Those of all processes that we can see.
+    All,
+}
+
 impl Mounted {
     /// [`Self::follow_move`], for the notice that a rename is waiting on.
     pub async fn follow_with_submounts(self: Arc<Self>, dir: Ino) -> bool {
@@ -115,7 +122,7 @@ impl Mounted {
     /// Whether this directory, which the kernel has under `name`, is on the way to some mount in our own namespace.
     async fn may_have_submounts(&self, dir: Ino, name: &[u8]) -> bool {
         let since = self.known.now();
-        self.ways_to_submounts().await.iter().any(|path| {
+        self.ways_to_submounts(Namespaces::Own).await.iter().any(|path| {
             let (way, is_sure) = self.follow_names(Ino::ROOT, path, since, &mut BTreeSet::new());
             way.contains(&dir)
                 || !is_sure && path.iter().skip(way.len() - 1).any(|step| step.as_bytes() == name)
@@ -130,26 +137,33 @@ impl Mounted {
             steps.next().is_some_and(|top| shoal_node::is_reserved(Ino::ROOT, top))
                 && steps.any(|step| step == name)
         };
-        if self.ways_to_submounts().await.iter().any(is_beyond) {
+        if self.ways_to_submounts(Namespaces::Own).await.iter().any(is_beyond) {
             Error::TooMuchMemory
         } else {
             Error::Denied
         }
     }
 
-    /// From the volume's root, to each mount in our own namespace that lies on it.
-    async fn ways_to_submounts(&self) -> Vec<PathBuf> {
-        let Some((major, minor)) = self.device() else { return Vec::new() };
+    /// From the volume's root, to each mount that lies on it.
+    pub(super) async fn ways_to_submounts(&self, namespaces: Namespaces) -> BTreeSet<PathBuf> {
+        let Some((major, minor)) = self.device() else { return BTreeSet::new() };
         let device = format!("{major}:{minor}");
         let read = move || {
-            let (table, mut paths) = (table::read("self").unwrap_or_default(), Vec::new());
-            for ours in table.iter().filter(|mount| mount.device == device.as_bytes()) {
-                let within = table.iter().filter(|mount| mount.parent == ours.id);
-                let ways = within.filter_map(|mount| mount.at.strip_prefix(&ours.at).ok());
-                paths.extend(ways.map(|way| PathBuf::from_iter(ours.root.iter().skip(1).chain(way))));
+            let ways = |table: Vec<table::Entry>| ways_in(&table, device.as_bytes());
+            match namespaces {
+                Namespaces::Own => table::read("self").into_iter().flat_map(ways).collect(),
+                Namespaces::All => table::of_each_namespace().flat_map(ways).collect(),
             }
-            paths
         };
         self.node.env().blocking(read).await
     }
+}
+
+fn ways_in(table: &[table::Entry], device: &[u8]) -> Vec<PathBuf> {
+    let ours = BTreeMap::from_iter(table.iter().filter(|mount| mount.device == device).map(|it| (it.id, it)));
+    let way = |mount: &table::Entry| {
+        let parent = ours.get(&mount.parent)?;
+        Some(PathBuf::from_iter(parent.root.iter().skip(1).chain(mount.at.strip_prefix(&parent.at).ok()?)))
+    };
+    table.iter().filter_map(way).collect()
 }

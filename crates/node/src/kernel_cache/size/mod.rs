@@ -110,6 +110,7 @@ impl State {
         self.sizes.lapses += 1;
         self.programs.note_lapse();
         self.watchers.note_lapse();
+        self.promises.cache().inspect(|cache| cache.note_lapse());
         self.reopen_soon();
     }
 
