@@ -1,7 +1,8 @@
 """usage: lost_warden.py OUR_FILE THEIR_FILE NODE WARDEN HOW [LEADER or SENTINEL]
 
 Maps a file, and takes its node and warden away. Exits with 1 if the mapping then holds what another node has overwritten.
-HOW is `stop`, `kill`, `alone` (the node is stopped, and the others are killed), `cut` (they are stopped and cut off) or `failover` (they are stopped, and the leader is killed).
+With WRITABLE=1 the mapping could be stored to. With OTHERS=N, so many other files are mapped first.
+HOW is `stop`, `kill` (they are stopped, and then killed), `at-once` (they are only killed), `alone` (the node is stopped, and the others are killed), `cut` (they are stopped and cut off) or `failover` (they are stopped, and the leader is killed).
 """
 
 import ctypes, mmap, os, re, signal, subprocess, sys, threading, time
@@ -13,7 +14,13 @@ firewall = subprocess.Popen(["nft", "-f", "-"], stdin=subprocess.PIPE, text=True
 connections = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
 ports = ", ".join(re.findall(rf":(\d+) +\S+ +users:.*pid=(?:{pids[0]}|{pids[1]}),", connections))
 os.write(theirs, b"old"), os.fsync(theirs)
-view = mmap.mmap(os.open(ours, os.O_RDONLY), 3, mmap.MAP_PRIVATE)
+others = []
+for number in range(int(os.environ.get("OTHERS", 0))):
+    with open(f"{ours}-{number}", "wb") as other:
+        other.write(b"old")
+    others.append(mmap.mmap(os.open(f"{ours}-{number}", os.O_RDONLY), 3, mmap.MAP_PRIVATE))
+    assert others[-1][:] == b"old"
+view = mmap.mmap(os.open(ours, os.O_RDWR), 3) if os.environ.get("WRITABLE") else mmap.mmap(os.open(ours, os.O_RDONLY), 3, mmap.MAP_PRIVATE)
 address, (out, into) = ctypes.addressof(ctypes.c_char.from_buffer(view)), os.pipe()
 assert view[:] == b"old"
 
@@ -24,7 +31,11 @@ def overwrite_and_look():
     ctypes.CDLL(None).write(into, ctypes.c_void_p(address), 3), os.close(into)
 
 
-[os.kill(pid, signal.SIGSTOP) for pid in pids], time.sleep(0.2)
+time.sleep(0.2)  # For the warden to hear of the pages.
+if how == "at-once":
+    how = "kill"
+else:
+    [os.kill(pid, signal.SIGSTOP) for pid in pids], time.sleep(0.2)
 if how == "cut":
     firewall.communicate(f"table ip cut {{ chain input {{ type filter hook input priority 0; tcp dport {{ {ports} }} drop; }}; }}")
     assert firewall.returncode == 0

@@ -39,6 +39,7 @@ use crate::warden::poison_size::Endless;
 
 /// As an offset to drop pages from.
 pub const NO_PAGES: i64 = -1;
+pub const NOTIFY_INVAL_INODE: u32 = 2;
 
 #[derive(Clone)]
 pub struct Revoker {
@@ -390,7 +391,6 @@ impl OuterCache for Revoker {
 
 /// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.
 pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Result<()> {
-    const NOTIFY_INVAL_INODE: u32 = 2;
     let mut notice = [0; 40];
     let mut rest = &mut notice[..];
     [40, NOTIFY_INVAL_INODE].into_iter().for_each(|half| rest.put_u32_ne(half));

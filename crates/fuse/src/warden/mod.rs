@@ -4,7 +4,7 @@
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`warden/sweep`). If it can't in time, it ends the mount's connection, and then they go.
 //!   The node gives no more clean ones than can go in that time (`node/kernel_cache/load.rs`). A paused node's dirty pages take longer,
-//!   so a sweep that advances asks the leader for more.
+//!   so a sweep that advances asks the leader for more. A warden that is itself stopped drops the clean ones first (`warden/final_invalidation`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`coherence/open_files`), once no answer can undo that (`warden/boost`). A node that comes back has the kernel look at them again.
 //!   Appends are held back until then (`warden/hold_appends`).
@@ -20,6 +20,7 @@
 pub mod await_replies;
 pub mod boost;
 pub mod fail_requests;
+mod final_invalidation;
 pub mod hold_appends;
 pub mod leader_link;
 pub mod poison_size;
@@ -27,7 +28,7 @@ pub mod port;
 pub mod sentinel;
 pub mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -55,6 +56,7 @@ use tracing::warn;
 
 use self::boost::{hurry, make_all_run};
 use self::fail_requests::LastRequests;
+use self::final_invalidation::FinalInvalidation;
 use self::hold_appends::Appenders;
 use self::leader_link::{Introduction, Voucher};
 use self::poison_size::Endless;
@@ -164,6 +166,8 @@ enum Order {
     Call(Introduction),
     /// The node is about to close its end, and will then wait for us.
     Dismiss,
+    /// Whether this twin's pages can be stored to. Until the first of these, and after [`Order::Forget`], they can't.
+    MayBeDirty(Inode, bool),
 }
 
 /// The node's end. The signal is raised once the warden has died. The last mutex is held through a dismissal.
@@ -174,6 +178,7 @@ struct Post {
     process: Child,
     _port: Port,
     watched: BTreeMap<Inode, u64>,
+    may_be_dirty: BTreeSet<Inode>,
     /// As last reported.
     lease: Lease,
     /// The report before this one ran out first, so files may be endless. Until that is put right, the kernel gets no pages.
@@ -222,7 +227,16 @@ impl Post {
         }
     }
 
+    fn note_stores(&mut self, twin: Inode, may_be_dirty: bool) {
+        let has_changed =
+            if may_be_dirty { self.may_be_dirty.insert(twin) } else { self.may_be_dirty.remove(&twin) };
+        if has_changed {
+            self.send(Order::MayBeDirty(twin, may_be_dirty));
+        }
+    }
+
     fn forget(&mut self, ino: Inode) {
+        self.may_be_dirty.remove(&ino);
         self.watched.remove(&ino).inspect(|_| self.send(Order::Forget(ino)));
     }
 
@@ -293,6 +307,7 @@ impl Warden {
             process,
             _port: port,
             watched,
+            may_be_dirty: BTreeSet::new(),
             lease,
             renewed_late,
             lapses,
@@ -409,7 +424,9 @@ impl Warden {
                 if !matches!(read, Ok(_) | Err(Error::NoAttribute)) {
                     return read;
                 }
+                let may_be_dirty = matches!(inode, Inode::Twin(_)) && node.may_have_stores(ino);
                 let is_late = self.0.lock().as_mut().is_some_and(|post| {
+                    post.note_stores(inode, may_be_dirty);
                     post.watch(node, inode, bytes.end);
                     post.report(lease);
                     post.renewed_late.is_some()
@@ -564,6 +581,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
+    let (mut may_be_dirty, mut final_invalidation) = (BTreeSet::new(), FinalInvalidation::new(&connections));
     // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
     // When files are next to be made endless.
@@ -621,8 +639,19 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
             }
         };
         match order {
-            Some(Order::Watch(ino, end)) => _ = watched.insert(ino, end),
-            Some(Order::Forget(ino)) => _ = watched.remove(&ino),
+            Some(Order::Watch(ino, end)) => {
+                watched.insert(ino, end);
+                final_invalidation.set(ino, end > 0 && !may_be_dirty.contains(&ino));
+            }
+            Some(Order::Forget(ino)) => {
+                watched.remove(&ino);
+                may_be_dirty.remove(&ino);
+                final_invalidation.set(ino, false);
+            }
+            Some(Order::MayBeDirty(twin, is_so)) => {
+                _ = if is_so { may_be_dirty.insert(twin) } else { may_be_dirty.remove(&twin) };
+                final_invalidation.set(twin, !is_so);
+            }
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
                 (lapse, starved) = (Some(renewed.ends), None);
