@@ -28,11 +28,20 @@ class Outcome:
         return f"{self.verdict:6} {self.seconds:5.0f} s  {self.job.name}{': ' * bool(self.reason)}{self.reason}"
 
 
+def set_records_aside(job: Job) -> None:
+    """A run that failed with a record of its calls may never fail again, so the next run must not take its place."""
+    if any(job.kept_logs.glob("record*")):
+        aside = job.kept_logs.rename(f"{job.kept_logs}-{time.time_ns()}")
+        with contextlib.suppress(FileNotFoundError):
+            job.log.rename(aside / "output.log")
+
+
 class Running:
     def __init__(self, job: Job, line: times.Line, cores: list[int]) -> None:
         self.job, self.cores, self.began = job, cores, time.monotonic()
         # This only catches a hang. Each test has stricter limits of its own.
         self.limit = round(max(900, 5 * line.cpu_seconds / len(cores)))
+        set_records_aside(job)
         shutil.rmtree(job.kept_logs, ignore_errors=True)
         job.log.parent.mkdir(parents=True, exist_ok=True)
 

@@ -13,7 +13,8 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     let written = || cluster.ok("du -sk added | cut -f1").trim().parse::<u64>().unwrap();
     let server = |name| cluster.daemon(name, "server --config D/shoal.toml --listen 127.0.0.1:0");
     let mut last_server = std::thread::scope(|scope| {
-        let load = "shoal bench faults --mounts D/mnt/{0,1,2,3} --start $(date +%s) --secs 20 --record R";
+        let load =
+            "shoal bench faults --mounts D/mnt/{0,1,2,3} --start $(date +%s) --secs 20 --record record";
         let load = scope.spawn(|| cluster.ok(load));
         eventually(|| (cluster.status()["tags"].as_u64() > Some(20)).then_some(()));
 
@@ -35,7 +36,7 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
         load.join().unwrap();
         last
     });
-    let report = cluster.json("shoal bench judge R --json");
+    let report = cluster.json("shoal bench judge record --json");
     assert!(report["wrong_answers"] == 0 && report["calls"]["syncs"].as_u64() > Some(0), "{report}");
 
     cluster.refuses("shoal evict --config D/shoal.toml nobody", 1, "no member");

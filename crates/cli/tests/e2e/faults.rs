@@ -50,12 +50,12 @@ fn no_promise_breaks_when_programs_under_shoal_run_are_killed_and_paused_too() {
 #[test]
 fn a_run_notices_files_that_vanish() {
     let scratch = Scratch::on_disk().with_cluster("--nodes 2");
-    scratch.ok("shoal bench faults --mounts D/mnt/0 D/mnt/1 --start $(date +%s) --secs 5 --record R &
+    scratch.ok("shoal bench faults --mounts D/mnt/0 D/mnt/1 --start $(date +%s) --secs 5 --record record &
         while kill -0 $! 2> /dev/null; do
             find D/mnt/0 -name log -size +0 -delete 2> /dev/null || true
         done
         wait $!");
-    let output = scratch.run("shoal bench judge R --json");
+    let output = scratch.run("shoal bench judge record --json");
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(report["lost_synced"].as_u64() > Some(0), "{report}");
