@@ -15,6 +15,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -26,6 +27,7 @@ use rustix::io::Errno;
 use shoal_format::Tag;
 
 use super::item::{Facet, Item, Name, Phase, Stage, Stages};
+use super::platform::Platform;
 use super::record::{Answer, Call, Group, Kind, Life, Register, Sync, Value};
 use super::worker::Job;
 use crate::draw::fill;
@@ -43,17 +45,17 @@ pub struct Place {
     run: String,
     node: u32,
     may_fill: bool,
-    /// Which `syncfs` is here.
-    pub syncfs: Sync,
+    pub platform: Platform,
+    /// How many writes to [`Kind::Mapped`] have begun through this mount, and how many have ended.
+    own_writes: [AtomicU64; 2],
     mappings: Mutex<HashMap<Register, Arc<(File, MmapRaw)>>>,
 }
 
 impl Place {
     pub fn open(mount: &Path, job: &Job, node: u32) -> io::Result<Self> {
         let root = File::open(mount.join(&job.run))?;
-        let is_on_block_device = fs::major(fs::fstat(&root)?.st_dev) != 0;
-        let syncfs = if is_on_block_device { Sync::Mount } else { Sync::UnheardMount };
-        Ok(Self { root, syncfs, run: job.run.clone(), node, may_fill: job.fill, mappings: Mutex::default() })
+        let (platform, (mappings, own_writes)) = (Platform::of(&root)?, Default::default());
+        Ok(Self { root, platform, run: job.run.clone(), node, may_fill: job.fill, mappings, own_writes })
     }
 
     /// Makes the run's directory, which appears whole and synced.
@@ -108,6 +110,9 @@ impl Place {
         answer.unwrap_or_else(|error| match error.kind() {
             ErrorKind::WouldBlock if matches!(call, Call::Search(..) | Call::Find { .. }) => Answer::Retry,
             ErrorKind::StorageFull if self.may_fill => Answer::Full,
+            _ if Errno::from_io_error(&error) == Some(Errno::NODEV) && self.platform.may_refuse(call) => {
+                Answer::Unmappable
+            }
             ErrorKind::InvalidData => Answer::Garbled(error.to_string().into()),
             _ => Answer::Failed(error.raw_os_error().unwrap_or(Errno::IO.raw_os_error())),
         })
@@ -161,7 +166,15 @@ impl Place {
                 let contents = read_whole(&self.file(&path, OFlags::RDONLY)?)?;
                 unspell(&contents, register_bytes(register))
             }
-            Kind::Mapped | Kind::Stored => unspell(&self.read_mapped(register)?, register_bytes(register)),
+            // As on any file system, a load can see half of a `write` by its own machine. Another node's takes the page away first.
+            Kind::Mapped | Kind::Stored => loop {
+                let ([begun, ended], len) = (&self.own_writes, register_bytes(register));
+                let (ended, value) = (ended.load(SeqCst), unspell(&self.read_mapped(register)?, len));
+                if value.is_ok() || begun.load(SeqCst) == ended {
+                    return value;
+                }
+                std::thread::sleep(Duration::from_millis(1));
+            },
             Kind::Time => {
                 let status = fs::statat(&self.root, path, AtFlags::empty())?;
                 let life = Life { node: (status.st_mtime >> 32) as u32, born_ms: status.st_mtime as u32 };
@@ -213,8 +226,13 @@ impl Place {
     fn write(&self, register: Register, value: Value) -> io::Result<()> {
         let (path, contents) = (path(register), || spell(value, register_bytes(register)));
         match register.kind {
-            Kind::Data | Kind::Counter | Kind::Mapped => {
-                self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0)
+            Kind::Data | Kind::Counter => self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0),
+            Kind::Mapped => {
+                let (file, [begun, ended]) = (self.file(&path, OFlags::WRONLY)?, &self.own_writes);
+                begun.fetch_add(1, SeqCst);
+                let written = file.write_all_at(&contents(), 0);
+                ended.fetch_add(1, SeqCst);
+                written
             }
             // The first value makes the file.
             Kind::Stored if self.file(&path, OFlags::PATH)?.metadata()?.len() == 0 => {

@@ -83,8 +83,13 @@ impl<'a> Client<'a> {
     }
 
     pub fn sync(&mut self) -> bool {
-        let form =
-            self.pick(&[Sync::File, Sync::Data, Sync::Directory, Sync::Write, self.session.place.syncfs]);
+        let form = self.pick(&[
+            Sync::File,
+            Sync::Data,
+            Sync::Directory,
+            Sync::Write,
+            self.session.place.platform.syncfs(),
+        ]);
         let start = self.session.job.now();
         let synced = match self.call(Call::Sync(form)) {
             // The write under `O_SYNC` found no space.

@@ -14,6 +14,7 @@ mod item;
 mod judge;
 mod keeper;
 mod nemesis;
+mod platform;
 mod record;
 mod report;
 pub(crate) mod worker;

@@ -132,6 +132,8 @@ pub enum Answer {
     Pending,
     /// There was no space, in a run that sets out to use it up.
     Full,
+    /// A shared mapping was refused, by a mount that the manual says has none of that kind.
+    Unmappable,
 }
 
 #[derive(Debug, Clone)]

@@ -34,6 +34,8 @@ pub struct Report {
     pub calls: BTreeMap<&'static str, u64>,
     pub calls_failed: u64,
     pub calls_without_space: u64,
+    /// By mounts that offer none of that kind on their machines. So that much went untested.
+    pub mappings_refused: u64,
     pub search_retries: u64,
     pub max_call_s: f64,
     /// To be held against the faults of their time.
@@ -57,6 +59,7 @@ impl Report {
                 Answer::Pending => {}
                 Answer::Failed(_) => report.calls_failed += 1,
                 Answer::Full => report.calls_without_space += 1,
+                Answer::Unmappable => report.mappings_refused += 1,
                 Answer::Retry => report.search_retries += 1,
                 _ => *report.calls.entry(kind(op.call)).or_default() += 1,
             }
@@ -110,6 +113,12 @@ impl fmt::Display for Report {
         writeln!(f, "{nodes} nodes for {secs:.0} s, mounted {mounts} times{faults}")?;
         let calls = Vec::from_iter(self.calls.iter().map(|(kind, count)| format!("{count} {kind}")));
         writeln!(f, "{}; the longest stall was {max_stall_s:.1} s", calls.join(", "))?;
+        if let refused @ 1.. = self.mappings_refused {
+            writeln!(
+                f,
+                "{refused} calls went untested, since they need shared mappings that these mounts don't offer"
+            )?;
+        }
         write!(f, "{wrong_answers} wrong answers, {lost_synced} losses of what was synced")?;
         self.check_clean
             .map_or(Ok(()), |clean| write!(f, "; the volume is {}", if clean { "clean" } else { "damaged" }))

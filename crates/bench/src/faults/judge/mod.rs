@@ -3,7 +3,7 @@
 //! The volume must behave as one machine's would, with one allowance: a mount that dies may lose its
 //! last changes. A change is past losing, or *kept*, once its mount has synced, or another mount has
 //! seen it or anything that its mount did later. Searches owe only what was synced.
-//! A change that finds no space must leave no trace.
+//! A change that finds no space, or is refused its mapping, must leave no trace.
 
 mod items;
 mod logs;
@@ -64,8 +64,9 @@ pub fn judge(ops: &[Op], skew: Time) -> Verdict {
     for op in ops.iter().filter(|op| is_full(op) && !takes_space(op.call)) {
         verdict.add(Offence::Error, || format!("{op}, though it must work on a full volume"));
     }
-    if ops.iter().any(is_full) {
-        ops.to_mut().retain(|op| !is_full(op));
+    let is_refused = |op: &Op| is_full(op) || op.answer == Answer::Unmappable;
+    if ops.iter().any(is_refused) {
+        ops.to_mut().retain(|op| !is_refused(op));
     }
 
     let ops = &*ops;

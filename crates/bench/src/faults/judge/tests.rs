@@ -205,6 +205,14 @@ fn a_call_fails_only_if_its_mount_is_dead() {
 }
 
 #[test]
+fn a_mapping_that_the_platform_lacks_is_no_error_but_must_leave_no_trace() {
+    let refused = story().write(A1).answered(Answer::Unmappable).sync(A);
+    refused.read(B, FIRST).is_fine();
+    refused.read(B, A1).is(Invented);
+    story().write(A1).failing(Errno::NODEV).is(Error);
+}
+
+#[test]
 fn an_unheard_syncfs_vouches_for_changes_but_not_for_its_mount() {
     let unheard = |story: Story| story.call(A, Call::Sync(Sync::UnheardMount), Answer::Done);
     unheard(story().write(A1)).read(B, FIRST).is(LostSynced);
