@@ -19,11 +19,11 @@ That record wasn't at hand, so I made three runs of 0.3.0 on Debian's 6.12.124, 
 **The fix** (`faults/platform.rs`) goes by the manual's own conditions: the kernel's version, the user and the device. To ask the mount, or to excuse every `ENODEV`, would have been shorter, but would excuse a mount that refuses by mistake.
 A refused store must leave no trace, and the report says how many calls went untested. A machine that lacks only `mbind` still gets errors, since the tool can't see that.
 
-GUEST
+With the fix, the same guest gave no wrong answer, and 14 refused mappings.
 
 ## 2. One wrong answer while the first store stood still: not found
 
-LOOPS
+`clients-beside-a-slow-first-store` ran 16 times on 0.3.0, two at once on three crowded cores. All were clean.
 
 **The standby's freshness** (`search/freshness.rs`) has three ways to an answer, and I found no gap in any. Each needs a bound on the journal's end, and proof that no later leader had published, both asked for after the search arrived.
 
@@ -41,7 +41,7 @@ By the trial's rates that would happen about once in 10,000 runs, and more often
 
 ## 3. The profile `killed` failed once: not found
 
-KILLED
+It ran 7 times for 60 s on 0.3.0, with new seeds, on the same cores. Each had only K3, which is listed, and so ended with 3.
 
 ## Records are now kept
 

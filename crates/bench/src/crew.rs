@@ -164,7 +164,7 @@ pub fn frame(message: &impl Serialize) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn write_message(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+pub fn write_message(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     pipe.write_all(&frame(message)?)?;
     pipe.flush()
 }

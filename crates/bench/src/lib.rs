@@ -17,6 +17,7 @@ mod ceiling;
 mod client;
 mod clock;
 mod compact;
+mod costs;
 mod crew;
 mod crowd;
 mod data;
@@ -78,6 +79,12 @@ pub enum Bench {
     Compact(Box<compact::Args>),
     /// Run a command beside a cluster on an emulated network, and count the packets of each link
     Network(Box<network::Args>),
+    /// Count the round trips, records, commits, nodes and FUSE requests of each common operation. It takes root, and a development build
+    #[command(hide = !shoal_env::conducted::IS_BUILT)]
+    Costs(costs::Args),
+    /// One node's part of `costs`, which starts it
+    #[command(hide = true)]
+    CostsCaller,
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -106,6 +113,8 @@ impl Bench {
             Bench::Fragments(args) => size::fragments::run(&args),
             Bench::Compact(args) => compact::run(&args),
             Bench::Network(args) => network::run(&args),
+            Bench::Costs(args) => costs::run(&args),
+            Bench::CostsCaller => costs::caller::run(),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

@@ -7,6 +7,7 @@
 //! its futures can be polled on any thread, which lets the mount answer a request where it read it.
 
 mod bucket;
+pub mod conducted;
 mod frame;
 pub mod handshake;
 mod keys;

@@ -40,6 +40,7 @@ pub enum Mark {
     /// A leader has outlasted the longer leases of its predecessors.
     LeaseShortened,
     JournalBatch,
+    JournalRecord,
     CheckpointBegun,
     Checkpoint,
     Commit,

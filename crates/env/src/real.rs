@@ -19,6 +19,7 @@ use shoal_format::machine_keys::KeyId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::conducted::Conductor;
 use crate::names::Names;
 use crate::pool::Pool;
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Revocations, Side, Stream, socket};
@@ -136,6 +137,7 @@ impl RealHost {
     /// Without keys there is no TLS, and whoever can reach a port is trusted.
     pub fn start(threads: Threads, keys: Option<Keys>) -> io::Result<Env> {
         allow_many_files();
+        Conductor::join()?;
         let Threads { prompt: first_transfer, transfer, bulk, priorities } = threads;
         let one = |place: usize| {
             let (name, priority) = match place.checked_sub(first_transfer) {
@@ -215,7 +217,7 @@ impl RealHost {
 #[async_trait]
 impl Host for RealHost {
     fn now(&self) -> Instant {
-        Self::now()
+        Conductor::get().map_or_else(Self::now, Conductor::now)
     }
 
     fn prompt_threads(&self) -> usize {
@@ -239,6 +241,9 @@ impl Host for RealHost {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        if let Some(conductor) = Conductor::get() {
+            return conductor.sleep_until(deadline);
+        }
         let _inside = self.here().enter();
         tokio::time::sleep(deadline - self.now()).boxed()
     }
@@ -274,6 +279,9 @@ impl Host for RealHost {
 
     async fn connect(&self, address: &str) -> io::Result<Stream> {
         let addresses = self.names.look_up(&self.blocking, address).await?;
+        if let Some(conductor) = Conductor::get() {
+            return stream(self.on_runtime(conductor.connect(addresses.first().copied())).await?);
+        }
         let socket = self.on_runtime(async move { TcpStream::connect(&addresses[..]).await }).await?;
         // Dialling a dead port on this machine often enough ends in being given that very port, and
         // so in talking to ourselves. That would keep its owner from coming back.

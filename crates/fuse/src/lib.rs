@@ -17,6 +17,7 @@ mod ops;
 mod pages;
 mod reentry;
 mod snapshots;
+pub mod tracepoint;
 mod warden;
 
 use crate::caller::peeker;

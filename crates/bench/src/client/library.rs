@@ -14,7 +14,7 @@ use shoal_cluster::Config;
 use shoal_env::Threads;
 use shoal_format::wire::Cost;
 use shoal_format::{Ino, Tag};
-use shoal_node::{Aim, Error, Existing, New, Node, Query};
+use shoal_node::{Aim, Error, Existing, New, Node, Query, Rename, SetAttr};
 
 use super::Client;
 
@@ -149,6 +149,21 @@ impl Client for Library {
         wait(async {
             let (dir, name) = self.parent(*at, path, Aim::Remove).await?;
             self.0.unlink(dir, name).await
+        })
+    }
+
+    fn rename(&self, at: &Ino, from: &[u8], to: &[u8]) -> io::Result<()> {
+        wait(async {
+            let (dir, name) = self.parent(*at, from, Aim::Remove).await?;
+            let (new_dir, new_name) = self.parent(*at, to, Aim::Add).await?;
+            self.0.rename(dir, name, new_dir, new_name, Rename::Replace).await
+        })
+    }
+
+    fn set_mode(&self, at: &Ino, path: &[u8], mode: u16) -> io::Result<()> {
+        wait(async {
+            let ino = self.0.walk(*at, path, Aim::Write).await?;
+            self.0.set_attr(ino, SetAttr { mode: Some(mode), ..SetAttr::default() }).await.map(drop)
         })
     }
 

@@ -63,6 +63,8 @@ pub trait Client: Sync {
 
     fn replace_xattr(&self, at: &Self::Dir, path: &[u8], name: &CStr, value: &[u8]) -> io::Result<()>;
     fn remove(&self, at: &Self::Dir, path: &[u8]) -> io::Result<()>;
+    fn rename(&self, at: &Self::Dir, from: &[u8], to: &[u8]) -> io::Result<()>;
+    fn set_mode(&self, at: &Self::Dir, path: &[u8], mode: u16) -> io::Result<()>;
 
     /// A file's contents and tags.
     fn read(&self, at: &Self::Dir, path: &[u8]) -> io::Result<(Vec<u8>, Vec<Tag>)>;

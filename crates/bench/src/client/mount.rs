@@ -114,6 +114,15 @@ impl Client for Mounted {
         Ok(nix::unistd::unlinkat(at, path, nix::unistd::UnlinkatFlags::NoRemoveDir)?)
     }
 
+    fn rename(&self, at: &OwnedFd, from: &[u8], to: &[u8]) -> io::Result<()> {
+        Ok(nix::fcntl::renameat(at, from, at, to)?)
+    }
+
+    fn set_mode(&self, at: &OwnedFd, path: &[u8], mode: u16) -> io::Result<()> {
+        use nix::sys::stat::{FchmodatFlags, Mode, fchmodat};
+        Ok(fchmodat(at, path, Mode::from_bits_retain(mode.into()), FchmodatFlags::FollowSymlink)?)
+    }
+
     fn read(&self, at: &OwnedFd, path: &[u8]) -> io::Result<(Vec<u8>, Vec<Tag>)> {
         let mut file = open(at, path, OFlags::RDONLY)?;
         let mut contents = Vec::new();

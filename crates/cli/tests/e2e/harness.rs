@@ -19,7 +19,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
+pub const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 
 /// Far longer than any test takes, even on a busy machine.
 const TIME_LIMIT: Duration = Duration::from_secs(240);
@@ -207,7 +207,8 @@ impl Drop for Scratch {
         if hung || std::thread::panicking() {
             eprintln!("{}", String::from_utf8_lossy(&self.run("tail -n 30 *.log D/log/*.log").stdout));
             // `tests/isolated` copies the logs, and removes the rest.
-            self.dir.disable_cleanup(std::env::var_os("KEEP_LOGS").is_some());
+            let has_record = ["record", "D/record"].iter().any(|record| self.path(record).exists());
+            self.dir.disable_cleanup(has_record || std::env::var_os("KEEP_LOGS").is_some());
         }
         assert!(!hung || std::thread::panicking(), "the watchdog took the cluster down");
     }

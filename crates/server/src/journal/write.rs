@@ -92,6 +92,7 @@ pub async fn write_batches(
         }
         journal.advanced.raise();
         env.mark(Mark::JournalBatch);
+        env.marks().add(Mark::JournalRecord, records.len() as u64);
     }
     unreachable!("no leader writes so many batches")
 }

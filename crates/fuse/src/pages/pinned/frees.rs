@@ -5,21 +5,21 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use nix::errno::Errno;
 use parking_lot::Mutex;
-use perf_event_open_sys::bindings::{PERF_FLAG_FD_CLOEXEC, PERF_TYPE_TRACEPOINT, perf_event_attr};
-use perf_event_open_sys::{ioctls, perf_event_open};
-use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create, openat};
-use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
+use perf_event_open_sys::ioctls;
+use rustix::fs::{MemfdFlags, memfd_create};
 use tracing::warn;
 
 use super::references::{Page, References, page_size};
 use super::tester::migrate;
+use crate::tracepoint;
 
+const PAGE_FREED: &str = "kmem/mm_page_free";
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// Leaves out what interrupts free: hard, soft and non-maskable ones.
 const BY_THE_THREAD: &std::ffi::CStr = c"!(common_flags & 0x58)";
@@ -27,28 +27,10 @@ const BY_THE_THREAD: &std::ffi::CStr = c"!(common_flags & 0x58)";
 /// Of the pages that the thread which opened it has freed.
 pub struct Counter(File);
 
-fn tracepoint() -> io::Result<u64> {
-    let context = mount::fsopen("tracefs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    mount::fsconfig_create(&context)?;
-    let root = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
-    let id = File::from(openat(root, "events/kmem/mm_page_free/id", OFlags::CLOEXEC, Mode::empty())?);
-    io::read_to_string(id)?.trim().parse().map_err(io::Error::other)
-}
-
-fn open_event(tracepoint: u64) -> nix::Result<File> {
-    let mut event = perf_event_attr::default();
-    (event.type_, event.size, event.config) = (PERF_TYPE_TRACEPOINT, size_of_val(&event) as u32, tracepoint);
-    // SAFETY: `event` gives its own size, and the descriptor is new.
-    unsafe {
-        let opened = perf_event_open(&raw mut event, 0, -1, -1, PERF_FLAG_FD_CLOEXEC.into());
-        Errno::result(opened).map(|opened| File::from_raw_fd(opened))
-    }
-}
-
 /// Fails if the counter can't be had here. It opens none, since every page that the machine frees meanwhile would pay for that.
 pub fn check_counter() -> io::Result<()> {
     const NO_TRACEPOINT: u64 = 0;
-    match tracepoint().map(|_| open_event(NO_TRACEPOINT))? {
+    match tracepoint::find(PAGE_FREED).map(|_| tracepoint::open_counter(NO_TRACEPOINT, 0))? {
         Ok(_) | Err(Errno::EINVAL) => Ok(()),
         Err(error) => Err(error.into()),
     }
@@ -56,7 +38,7 @@ pub fn check_counter() -> io::Result<()> {
 
 impl Counter {
     fn open() -> io::Result<Self> {
-        let counter = Self(open_event(tracepoint()?)?);
+        let counter = Self(tracepoint::open_counter(tracepoint::find(PAGE_FREED)?, 0)?);
         // SAFETY: the kernel only reads the filter.
         Errno::result(unsafe {
             ioctls::SET_FILTER(counter.0.as_raw_fd(), BY_THE_THREAD.as_ptr().cast_mut())
@@ -77,8 +59,7 @@ impl Counter {
     }
 
     fn count(&self) -> io::Result<u64> {
-        let mut count = [0; 8];
-        (&self.0).read_exact(&mut count).map(|()| u64::from_ne_bytes(count))
+        tracepoint::count(&self.0)
     }
 
     /// Shows each page's last bytes, and whether it was freed.
