@@ -190,3 +190,21 @@ tests:
       - eval_time: 210m
         expr: *firing
         exp_samples: []
+  - name: a takeover leaves a pair with no standby until the lost store is back
+    interval: 1m
+    input_series:
+      - {series: 'shoal_store_needs_standby{job="shoal", instance="a"}', values: 1x4 stale _x4 0x5}
+      - {series: 'shoal_store_standby_ready{job="shoal", instance="a"}', values: 0x4 stale _x4 1x5}
+      - {series: 'shoal_store_needs_standby{job="shoal", instance="b"}', values: 0x4 1x10}
+      - {series: 'shoal_store_standby_ready{job="shoal", instance="b"}', values: 1x4 0x10}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="ShoalNoStandbyStore"}', value: 1}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples: []

@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "The file system under {{ $labels.instance }} has {{ $value | humanizePercentage }} left. When it is full, the store stops."
           runbook: docs/troubleshooting.md#the-volume-is-full
+      - alert: ShoalNoStandbyStore
+        expr: sum by (job) (shoal_store_needs_standby) - sum by (job) (shoal_store_standby_ready) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks have a pair of stores, but no standby that is ready. `shoal disks` names them."
+          runbook: docs/troubleshooting.md#a-disk-has-no-standby
       - alert: ShoalDamage
         expr: sum by (job, kind) (increase(shoal_damage_total[1h])) > 0
         labels: {severity: critical}

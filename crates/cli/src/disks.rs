@@ -1,10 +1,15 @@
 //! `shoal disks`: each disk's use, latency and errors.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
-use shoal_env::Threads;
+use futures::future::join_all;
+use serde::Serialize;
+use shoal_disk::Duty;
+use shoal_env::{Env, Threads};
 use shoal_format::disks::DiskReport;
 use shoal_format::removal::RemovalStatus;
 
@@ -26,6 +31,31 @@ pub struct Disks {
     cluster: Running,
 }
 
+/// For a store to greet us.
+const GREETING_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    report: DiskReport,
+    /// For a disk with two addresses.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stores: Vec<Store>,
+}
+
+#[derive(Serialize)]
+struct Store {
+    address: String,
+    duty: Duty,
+}
+
+impl Row {
+    async fn new(env: &Env, report: DiskReport) -> Self {
+        let duties = Duty::of_pair(env, &report.address, GREETING_TIME).await;
+        Self { report, stores: duties.into_iter().map(|(address, duty)| Store { address, duty }).collect() }
+    }
+}
+
 impl Disks {
     pub fn run(self) -> Result<()> {
         let config = self.cluster.config()?;
@@ -39,6 +69,7 @@ impl Disks {
                 (None, listed.ok().and_then(Result::ok).ok_or(why)?)
             }
         };
+        let disks = block_on(join_all(disks.into_iter().map(|report| Row::new(&env, report))));
         if self.json {
             return disks.iter().try_for_each(print_json);
         }
@@ -61,8 +92,9 @@ pub fn describe_removal(RemovalStatus { leaving, bytes_left, waits_for }: &Remov
     }
 }
 
-fn table(disks: &[DiskReport]) -> String {
-    let width = disks.iter().map(|disk| disk.address.chars().count()).fold("ADDRESS".len(), usize::max);
+fn table(disks: &[Row]) -> String {
+    let width =
+        disks.iter().map(|disk| disk.report.address.chars().count()).fold("ADDRESS".len(), usize::max);
     let heading = ["DISK", "ADDRESS", "SIZE", "USED", "USE%", "READ", "FLUSH", "ERRORS", "DAMAGED", "STATE"];
     let line = |[index, address, size, used, share, read, flush, errors, damaged, state]: [String; 10]| {
         format!(
@@ -72,7 +104,7 @@ fn table(disks: &[DiskReport]) -> String {
     std::iter::once(heading.map(String::from)).chain(disks.iter().map(cells)).map(line).collect()
 }
 
-fn cells(disk: &DiskReport) -> [String; 10] {
+fn cells(Row { report: disk, stores }: &Row) -> [String; 10] {
     let time = |seconds: f64| format!("{:.1} ms", seconds * 1e3);
     let cells = [
         Some(disk.index.to_string()),
@@ -84,13 +116,22 @@ fn cells(disk: &DiskReport) -> [String; 10] {
         disk.flush_s.map(time),
         disk.traffic.map(|traffic| traffic.read_errors.to_string()),
         Some(disk.damaged_blocks.to_string()),
-        Some(state(disk)),
+        Some(state(disk, stores)),
     ];
     cells.map(|cell| cell.unwrap_or_else(|| "-".into()))
 }
 
-fn state(disk: &DiskReport) -> String {
+fn state(disk: &DiskReport, stores: &[Store]) -> String {
     let health = if disk.read_s.and(disk.flush_s).is_some() { "up" } else { "not answering" };
     let role = if disk.index == 0 { "; has the journal" } else { "" };
-    format!("{health}{role}")
+    let duties = stores.iter().map(|Store { address, duty }| {
+        let duty = match duty {
+            Duty::Serving => "serves",
+            Duty::Ready => "stands by",
+            Duty::NotReady => "can't take over",
+            Duty::Absent => "doesn't answer",
+        };
+        format!("; {} {duty}", address.escape_debug())
+    });
+    format!("{health}{role}{}", String::from_iter(duties))
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use shoal_cluster::{Cluster, Plan, Watch};
+use shoal_cluster::{Cluster, Plan, Role, Watch};
 
 use crate::{logging, print, print_json, reach};
 
@@ -43,6 +43,10 @@ pub struct Up {
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
     no_tls: bool,
+    // Off by default: store/mod.rs says what it gains, why, and when to use it (journal/decisions/156-a-store-that-fails-over.md).
+    /// Give each store a standby, which takes over when that exits
+    #[arg(long)]
+    standby_stores: bool,
     /// Serve no metrics. Otherwise anybody on this machine can read them
     #[arg(long)]
     no_metrics: bool,
@@ -53,7 +57,7 @@ pub struct Up {
     /// Give this to each mount; see `shoal mount --help`
     #[arg(long)]
     only_fsync_saves: bool,
-    // Off by default: store.rs says what it gains, why, and when to use it (journal/decisions/022-faults-under-load.md).
+    // Off by default: store/mod.rs says what it gains, why, and when to use it (journal/decisions/022-faults-under-load.md).
     /// For tests: a store that is killed loses what it hadn't flushed
     #[arg(long)]
     power_loss: bool,
@@ -75,6 +79,7 @@ impl Up {
             without,
             copy,
             no_tls,
+            standby_stores,
             no_metrics,
             json_logs,
             power_loss,
@@ -90,6 +95,7 @@ impl Up {
             claim: (!claim.is_empty()).then(|| crate::claim::parse(&claim, without)).transpose()?,
             copy,
             tls: !no_tls,
+            standby_stores,
             power_loss,
             only_fsync_saves,
             settings,
@@ -121,16 +127,18 @@ impl Ps {
         if self.json {
             return print_json(&processes);
         }
-        let mut table = format!("{:10} {:>8}  {:7} AT\n", "NAME", "PID", "STATE");
+        let width = processes.iter().map(|process| process.name.len()).fold(10, usize::max);
+        let mut table = format!("{:width$} {:>8}  {:7} AT\n", "NAME", "PID", "STATE");
         for process in processes {
             let state = match (process.alive, process.leader) {
                 (false, _) => "dead",
+                (true, false) if process.role == Role::StandbyStore => "standby",
                 (true, false) => "alive",
                 (true, true) => "leader",
             };
             let at =
                 process.address.unwrap_or_else(|| process.mount.unwrap_or_default().display().to_string());
-            writeln!(table, "{:10} {:>8}  {state:7} {at}", process.name, process.pid)?;
+            writeln!(table, "{:width$} {:>8}  {state:7} {at}", process.name, process.pid)?;
         }
         print(&table)
     }

@@ -55,7 +55,7 @@ impl Trust {
 #[derive(Args)]
 #[command(next_help_heading = "The cluster")]
 pub struct Reach {
-    /// A store's address, or rbd:POOL/IMAGE; name each of the volume's
+    /// A store's address, a pair's as HOST:PORT+HOST:PORT, or rbd:POOL/IMAGE; name each of the volume's
     #[arg(long = "store", value_name = "HOST:PORT", value_delimiter = ',')]
     pub stores: Vec<String>,
     #[command(flatten)]
@@ -85,6 +85,20 @@ impl Reach {
         let mut config = self.trust.config()?;
         if !self.stores.is_empty() {
             config.stores = self.stores.clone();
+        }
+        for address in &config.stores {
+            let is_store = |it: &&str| {
+                it.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+                    && shoal_disk::split_pair(it).is_none()
+            };
+            if shoal_disk::split_pair(address)
+                .is_some_and(|pair| pair[0] == pair[1] || !pair.iter().all(is_store))
+            {
+                return Err(Exit::with(
+                    Exit::USAGE,
+                    format!("{address:?} is no pair of stores; write HOST:PORT+HOST:PORT"),
+                ));
+            }
         }
         config.s3 = self.s3.clone().or(config.s3);
         self.settings.iter().try_for_each(|assignment| config.settings.set(assignment))?;

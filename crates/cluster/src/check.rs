@@ -35,7 +35,7 @@ pub fn check_with_added(
     let cluster = Cluster::open(dir)?;
     cluster.ensure_formatted()?;
     ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
-    for store in cluster.manifest.named(Role::Store) {
+    for store in cluster.manifest.named(Role::Store).chain(cluster.manifest.named(Role::StandbyStore)) {
         cluster.await_death(store)?;
     }
     if cluster.has_outside_disks() {

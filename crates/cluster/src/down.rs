@@ -63,8 +63,16 @@ impl Cluster {
         let standbys = self.manifest.named(Role::Server).filter(|&name| !self.sight(name).record.leading);
         let standbys = self.stop(standbys);
         let leader = self.stop(self.manifest.named(Role::Server));
-        let stores = self.stop(self.manifest.named(Role::Store));
+        let stores = self.stop_stores(|_| true);
         nodes.and(standbys).and(leader).and(stores)
+    }
+
+    /// Standbys first, for the same reason.
+    pub(crate) fn stop_stores(&self, is_meant: impl Fn(&Name) -> bool) -> Result<()> {
+        let all = self.manifest.named(Role::Store).chain(self.manifest.named(Role::StandbyStore));
+        let (holders, standbys): (Vec<_>, Vec<_>) =
+            all.filter(is_meant).partition(|&name| self.holder(name) == name);
+        self.stop(standbys.into_iter()).and(self.stop(holders.into_iter()))
     }
 
     /// Stops and unmounts all but the first `keep`.

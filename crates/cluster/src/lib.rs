@@ -124,10 +124,17 @@ impl Cluster {
         let term = sightings.iter().map(|(_, seen)| seen.record.term).max();
         let describe = |(name, seen): (Name, Sighting)| Process {
             name: name.to_string(),
-            role: name.role,
+            role: match name.role {
+                Role::Store | Role::StandbyStore if self.holder(name) == name => Role::Store,
+                Role::Store => Role::StandbyStore,
+                role => role,
+            },
             pid: seen.record.pid,
             alive: seen.is_alive(),
-            leader: seen.is_alive() && seen.record.leading && Some(seen.record.term) == term,
+            leader: name.role == Role::Server
+                && seen.is_alive()
+                && seen.record.leading
+                && Some(seen.record.term) == term,
             mount: (name.role == Role::Node).then(|| self.mount(name.index)),
             address: self.manifest.address(name),
             metrics: self.manifest.metrics_address(name),
@@ -203,7 +210,21 @@ impl Cluster {
     /// Whether a node could get anything done: every store runs, and some server.
     fn can_serve(&self) -> bool {
         let runs = |name| self.sight(name).life == Life::Running;
-        self.manifest.named(Role::Store).all(runs) && self.manifest.named(Role::Server).any(runs)
+        let is_served = |store: Name| match self.sight(self.holder(store)).is_alive() {
+            true => runs(self.holder(store)),
+            false => {
+                runs(store) || self.manifest.options.standby_stores && runs(store.as_role(Role::StandbyStore))
+            }
+        };
+        self.manifest.named(Role::Store).all(is_served) && self.manifest.named(Role::Server).any(runs)
+    }
+
+    /// Of this store and the other of its pair: the one that serves, or that last did.
+    fn holder(&self, store: Name) -> Name {
+        let [first, second] = [Role::Store, Role::StandbyStore].map(|role| store.as_role(role));
+        let claim =
+            |name| Some(self.sight(name)).filter(|seen| seen.record.leading).map(|seen| seen.is_alive());
+        if self.manifest.options.standby_stores && claim(second) > claim(first) { second } else { first }
     }
 
     /// Until `up` has moved it, a copy of a cluster's directory has the original's addresses, and would act on the original.

@@ -23,20 +23,24 @@ pub const LOCK: &str = "lock";
 pub const KEYS: &str = "keys";
 /// The most stores, and the most servers: each has that many ports.
 pub const MAX_PER_ROLE: usize = 100;
+/// Above the numbers of all nodes.
+const FIRST_STANDBY: usize = 0xf000;
 /// Above the groups that people are given.
 const FIRST_GROUP: u32 = 0x7000_0000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Role {
     Store,
     Server,
     Node,
+    /// The second store of a pair. In [`Process`](crate::Process) it is whichever of the two doesn't serve.
+    StandbyStore,
 }
 
 impl Role {
     /// Each needs those before it.
-    pub const ALL: [Role; 3] = [Role::Store, Role::Server, Role::Node];
+    pub const ALL: [Role; 4] = [Role::Store, Role::StandbyStore, Role::Server, Role::Node];
 }
 
 impl fmt::Display for Role {
@@ -45,6 +49,7 @@ impl fmt::Display for Role {
             Role::Store => "store",
             Role::Server => "server",
             Role::Node => "node",
+            Role::StandbyStore => "standby-store",
         })
     }
 }
@@ -58,7 +63,13 @@ pub struct Name {
 impl Name {
     /// One of its own, which stays the same when the cluster grows.
     fn number(self) -> u32 {
-        (self.role as usize * MAX_PER_ROLE + self.index) as u32
+        let first =
+            if self.role == Role::StandbyStore { FIRST_STANDBY } else { self.role as usize * MAX_PER_ROLE };
+        (first + self.index) as u32
+    }
+
+    pub fn as_role(self, role: Role) -> Self {
+        Self { role, ..self }
     }
 }
 
@@ -108,6 +119,8 @@ pub struct Options {
     pub own_groups: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_fsync_saves: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub standby_stores: bool,
     /// Each `name=value`.
     pub settings: Vec<String>,
 }
@@ -219,11 +232,16 @@ impl Manifest {
 
     pub fn named(&self, role: Role) -> impl Iterator<Item = Name> + use<> {
         let count = match role {
-            Role::Store => self.stores,
+            Role::StandbyStore if !self.options.standby_stores => 0,
+            Role::Store | Role::StandbyStore => self.stores,
             Role::Server => self.servers,
             Role::Node => self.nodes,
         };
-        let removed = if role == Role::Store { self.removed.clone() } else { BTreeSet::new() };
+        let removed = if matches!(role, Role::Store | Role::StandbyStore) {
+            self.removed.clone()
+        } else {
+            BTreeSet::new()
+        };
         (0..count).filter(move |index| !removed.contains(index)).map(move |index| Name { role, index })
     }
 
@@ -232,12 +250,19 @@ impl Manifest {
     }
 
     pub fn address(&self, name: Name) -> Option<String> {
-        let offset = match name.role {
-            Role::Store => name.index,
-            Role::Server => MAX_PER_ROLE + name.index,
+        let (host, offset) = match name.role {
+            Role::Store => (self.site.host, name.index),
+            Role::StandbyStore => (Ipv4Addr::from_bits(self.site.host.to_bits() + 1), name.index),
+            Role::Server => (self.site.host, MAX_PER_ROLE + name.index),
             Role::Node => return None,
         };
-        Some(format!("{}:{}", self.site.host, usize::from(self.site.first_port) + offset))
+        Some(format!("{host}:{}", usize::from(self.site.first_port) + offset))
+    }
+
+    /// That of the disk which this store, and its standby if it has one, are for.
+    fn disk_address(&self, store: Name) -> Option<String> {
+        let (first, second) = (self.address(store)?, self.address(store.as_role(Role::StandbyStore))?);
+        Some(if self.options.standby_stores { shoal_disk::pair_address(&first, &second) } else { first })
     }
 
     pub fn metrics_address(&self, name: Name) -> Option<String> {
@@ -268,7 +293,7 @@ impl Manifest {
         Written {
             stores: self
                 .named(Role::Store)
-                .filter_map(|name| self.address(name))
+                .filter_map(|name| self.disk_address(name))
                 .chain(self.outside.clone())
                 .chain(self.added.clone())
                 .collect(),

@@ -142,10 +142,11 @@ impl Cluster {
     fn command(&self, name: Name) -> Result<Command> {
         let mut command = Command::new(&self.manifest.program);
         match name.role {
-            Role::Store => {
+            Role::Store | Role::StandbyStore => {
                 command.args(["store", "--disk"]).arg(self.disk(name.index));
                 command.arg("--state-dir").arg(self.dir.join("stores-seen"));
                 command.args(["--name", WITNESSES[0]]);
+                command.args(self.manifest.options.standby_stores.then_some("--standby"));
                 command.args(self.manifest.options.power_loss.then_some("--power-loss"))
             }
             Role::Server => command

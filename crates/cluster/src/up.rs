@@ -41,6 +41,8 @@ pub struct Plan {
     pub own_groups: bool,
     /// As for `shoal mount`.
     pub only_fsync_saves: bool,
+    /// Whether each store has a standby.
+    pub standby_stores: bool,
     /// Each `name=value`.
     pub settings: Vec<String>,
     pub watch: Watch,
@@ -61,6 +63,7 @@ impl Default for Plan {
             power_loss: false,
             own_groups: false,
             only_fsync_saves: false,
+            standby_stores: false,
             settings: Vec::new(),
             watch: Watch::default(),
         }
@@ -95,6 +98,7 @@ impl Plan {
             power_loss: self.power_loss,
             own_groups: self.own_groups,
             only_fsync_saves: self.only_fsync_saves,
+            standby_stores: self.standby_stores,
             settings: self.settings.clone(),
         }
     }
@@ -128,6 +132,10 @@ impl Cluster {
         let old = Manifest::load(&dir)?.map(|old| Self::new(dir.clone(), old)).transpose()?;
         let mut spare_nodes = old.as_ref().map_or_else(Vec::new, |old| old.live_nodes(plan.nodes));
         let (manifest, was_running) = Self::make_way(&dir, old.as_ref(), plan)?;
+        ensure!(
+            manifest.stores > 0 || !plan.standby_stores,
+            "the cluster has no stores of its own to give standbys to"
+        );
         spare_nodes.retain(|&name| !old.as_ref().is_some_and(|old| old.has_saved_silently(name)));
         let proven = old.as_ref().filter(|old| old.manifest.site == manifest.site);
         let proven = proven.map_or_else(Vec::new, |old| old.manifest.added.clone());
@@ -231,7 +239,11 @@ impl Cluster {
         if running && (old.manifest.options != plan.options() || names_others || copy != old.manifest.copy) {
             bail!("the cluster is running with other options; repeat those, or `shoal down` first");
         }
-        if let Some(name) = old.manifest.named(Role::Store).find(|&name| old.sight(name).life == Life::Paused)
+        if let Some(name) = old
+            .manifest
+            .named(Role::Store)
+            .map(|name| old.holder(name))
+            .find(|&name| old.sight(name).life == Life::Paused)
         {
             bail!("{name} is paused; resume it, or `shoal down` first");
         }
@@ -265,7 +277,7 @@ impl Cluster {
         if index >= self.manifest.stores {
             return Ok(());
         }
-        self.stop(self.manifest.named(Role::Store).filter(|name| name.index == index))?;
+        self.stop_stores(|name| name.index == index)?;
         self.manifest.removed.insert(index);
         self.record(&self.manifest)?;
         self.save_prometheus()
@@ -316,6 +328,8 @@ impl Cluster {
         let size = (!self.manifest.formatted).then(|| format!("--size={}", plan.disk_size()));
         self.start_all(Role::Store, size.as_slice())?;
         self.await_all(Role::Store)?;
+        self.start_all(Role::StandbyStore, &[])?;
+        self.await_all(Role::StandbyStore)?;
         if !self.manifest.formatted {
             self.access.mkfs()?;
             (self.manifest.formatted, trusted.formatted) = (true, true);

@@ -1,4 +1,4 @@
-//! Chooses a back end by a disk's address: `HOST:PORT` is a store, and `rbd:POOL/IMAGE` an image in Ceph.
+//! Chooses a back end by a disk's address: `HOST:PORT` is a store, `HOST:PORT+HOST:PORT` a pair of them, and `rbd:POOL/IMAGE` an image in Ceph.
 
 use std::sync::Arc;
 

@@ -37,7 +37,7 @@ pub use io::Io;
 pub use label::{read_label, read_label_with_format, read_signpost};
 pub use lineage::{Lineage, Told};
 pub use meter::Meter;
-pub use nbd::device_over;
+pub use nbd::{Duty, device_over, pair_address, split_pair};
 pub use pins::{Pin, Pins};
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;

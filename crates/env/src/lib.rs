@@ -48,7 +48,7 @@ pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use revocations::{Revocations, peer_key};
 pub use signal::Signal;
-pub use socket::{Delivery, Packets, own_address};
+pub use socket::{Delivery, Packets, is_remote, own_address};
 pub use spell::{Spell, Turn};
 pub use time::Instant;
 pub use timings::Timings;

@@ -14,6 +14,10 @@ pub enum Mark {
     FencedIoRefused,
     WritesResent,
     StoreSilent,
+    /// A client has followed a disk to the other store of its pair.
+    StoreFollowed,
+    /// A store has held an answer back until its next beat.
+    StoreLeaseLapsed,
     /// A disk answered a read with an error.
     ReadError,
     HandshakeEvicted,

@@ -55,6 +55,13 @@ pub fn own_address(stream: &Stream) -> Option<IpAddr> {
     Some(tcp_of(stream)?.local_addr().ok()?.ip())
 }
 
+/// False if the peer is known to be on this machine. Likewise.
+pub fn is_remote(stream: &Stream) -> bool {
+    tcp_of(stream)
+        .and_then(|tcp| tcp.peer_addr().ok())
+        .is_none_or(|peer| Some(peer.ip()) != own_address(stream))
+}
+
 /// How many packets of data a connection has sent, without those under way, and how many have arrived.
 #[derive(Clone, Copy, Default)]
 pub struct Packets {

@@ -19,7 +19,16 @@ pub const WINDOW: usize = 4 << 20;
 
 /// A server's first words: two magic numbers, then the flags "fixed newstyle" and "no zeroes".
 pub const GREETING: &[u8; 18] = b"NBDMAGICIHAVEOPT\0\x03";
-/// The client's flags, in reply.
+
+/// What a standby says in place of that. It then hangs up, unless the client secures the connection and knocks.
+pub mod standby {
+    pub const READY: &[u8; 18] = b"SHOAL-STANDBY yes\n";
+    pub const NOT_READY: &[u8; 18] = b"SHOAL-STANDBY no \n";
+    /// From a client that can't reach the store that serves.
+    pub const KNOCK: u64 = u64::from_be_bytes(*b"KNOCKING");
+}
+
+/// The client's flags, in reply to the greeting.
 pub const FIXED_NEWSTYLE: u32 = 1;
 pub const NO_ZEROES: u32 = 2;
 

@@ -19,6 +19,7 @@ use shoal_node::Node;
 use shoal_server::{Server, Work};
 use shoal_store::{Memory, Store};
 
+use crate::array::Array;
 use crate::client::{Client, Judge};
 use crate::model::NodeId;
 use crate::witness::{self, StateDir};
@@ -27,7 +28,12 @@ use crate::world::{Blow, Machine, Outcome, Physics, Process, World};
 /// How long anything may take once nothing is wrong. It is many leases, and longer than a
 /// connection stays half open.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// The stores of one disk's pair have numbers that are so far apart.
+const PAIR_STEP: usize = 100;
 const LOOK: Duration = Duration::from_millis(50);
+
+/// Why one store of a pair may end.
+const ROUTINE_ENDS: [&str; 3] = ["has taken over", "lost its reservation", "no path"];
 
 /// Each of these is a bug, whatever the faults.
 const FORBIDDEN: [Mark; 4] =
@@ -59,6 +65,8 @@ struct State {
     /// The latest on each machine.
     processes: BTreeMap<Machine, Arc<Process>>,
     media: Vec<Arc<Memory>>,
+    /// For each disk that a pair of stores serves.
+    arrays: Vec<Arc<Array>>,
     named: Vec<Machine>,
     dirs: BTreeMap<Machine, Arc<StateDir>>,
     servers: BTreeMap<Machine, Server>,
@@ -82,19 +90,35 @@ impl Cluster {
         prepare: impl FnOnce(&World),
         director: impl AsyncFnOnce(&Arc<Cluster>),
     ) -> Outcome {
+        Self::run_on(seed, shape, false, prepare, director)
+    }
+
+    /// Like [`Self::run`], with witnesses, and with each disk on an [`Array`] that a [pair](Self::pair) of stores serves.
+    pub fn run_on_arrays(seed: u64, shape: Shape, director: impl AsyncFnOnce(&Arc<Cluster>)) -> Outcome {
+        Self::run_on(seed, Shape { has_witnesses: true, ..shape }, true, |_| (), director)
+    }
+
+    fn run_on(
+        seed: u64,
+        shape: Shape,
+        has_arrays: bool,
+        prepare: impl FnOnce(&World),
+        director: impl AsyncFnOnce(&Arc<Cluster>),
+    ) -> Outcome {
         let mut outcome = World::run(seed, shape.physics, async |world| {
             prepare(world);
-            let media = (0..shape.disks).map(|_| Arc::new(Memory::new(shape.disk_bytes))).collect();
+            let media = Vec::from_iter((0..shape.disks).map(|_| Arc::new(Memory::new(shape.disk_bytes))));
+            let arrays = media.iter().filter(|_| has_arrays).cloned().map(Array::new).collect();
             let cluster = Arc::new(Cluster {
                 world: world.clone(),
                 judge: Arc::new(Judge { world: world.clone(), model: Mutex::default() }),
                 outside: world.boot(Machine::Outside, drop),
-                state: Mutex::new(State { media, ..State::default() }),
+                state: Mutex::new(State { media, arrays, ..State::default() }),
                 shape,
             });
-            cluster.stores().for_each(|store| cluster.start(store));
+            cluster.stores().chain(cluster.second_stores()).for_each(|store| cluster.start(store));
             let (env, settings) = (cluster.outside.env(), &cluster.shape.settings);
-            world.sleep(Duration::from_millis(100)).await;
+            world.sleep(Duration::from_millis(if has_arrays { 3000 } else { 100 })).await;
             shoal_server::mkfs(&env, &cluster.devices(&env), settings).await.expect("mkfs works");
             cluster.servers().for_each(|server| cluster.start(server));
             director(&cluster).await;
@@ -108,6 +132,32 @@ impl Cluster {
         (0..self.state.lock().media.len()).map(Machine::Store)
     }
 
+    pub(crate) fn second_stores(&self) -> impl Iterator<Item = Machine> + use<> {
+        (0..self.state.lock().arrays.len()).map(|disk| Machine::Store(disk + PAIR_STEP))
+    }
+
+    pub fn pair(&self, disk: usize) -> [Machine; 2] {
+        [disk, disk + PAIR_STEP].map(Machine::Store)
+    }
+
+    pub fn array(&self, disk: usize) -> Arc<Array> {
+        self.state.lock().arrays[disk].clone()
+    }
+
+    fn array_of(&self, machine: Machine) -> Option<Arc<Array>> {
+        let Machine::Store(number) = machine else { return None };
+        self.state.lock().arrays.get(number % PAIR_STEP).cloned()
+    }
+
+    fn address_of(&self, store: Machine) -> String {
+        match (store, self.array_of(store)) {
+            (Machine::Store(disk), Some(_)) => {
+                shoal_disk::pair_address(&store.to_string(), &self.pair(disk)[1].to_string())
+            }
+            _ => store.to_string(),
+        }
+    }
+
     pub fn servers(&self) -> impl Iterator<Item = Machine> + use<> {
         (0..self.shape.servers).map(Machine::Server)
     }
@@ -115,7 +165,7 @@ impl Cluster {
     /// As the configuration has them: those that the volume was made with, and any [named](Self::name) since.
     pub fn devices(&self, env: &Env) -> Vec<Arc<dyn Device>> {
         let named = (0..self.shape.disks).map(Machine::Store).chain(self.state.lock().named.clone());
-        named.map(|store| shoal_disk::device(env, &store.to_string())).collect()
+        named.map(|store| shoal_disk::device(env, &self.address_of(store))).collect()
     }
 
     /// Starts a store on an empty disk.
@@ -194,7 +244,8 @@ impl Cluster {
     /// Starts a store or a server that isn't running.
     pub fn start(self: &Arc<Self>, machine: Machine) {
         let death = self.state.lock().processes.get(&machine).and_then(|earlier| earlier.death());
-        if let (Machine::Store(disk), Some(Blow::PowerLoss)) = (machine, death) {
+        let is_paired = self.array_of(machine).is_some();
+        if let (Machine::Store(disk), Some(Blow::PowerLoss), false) = (machine, death, is_paired) {
             self.swap_medium(disk, self.medium(disk).lose_power(self.world.random().random()));
         }
         if death == Some(Blow::PowerLoss) {
@@ -208,6 +259,9 @@ impl Cluster {
                 _ => cluster.serve(&process.env(), machine).await.to_string(),
             };
             match &mut cluster.state.lock().exits {
+                _ if is_paired && ROUTINE_ENDS.iter().any(|end| why.contains(end)) => {
+                    tracing::info!("{machine} has ended: {why}")
+                }
                 Some(exits) => exits.push(format!("{machine}: {why}")),
                 None => cluster.world.fail(format!("{machine} has ended: {why}")),
             }
@@ -224,6 +278,10 @@ impl Cluster {
     async fn store(&self, env: &Env, disk: usize) -> String {
         let listener = env.listen(&Machine::Store(disk).to_string()).await.expect("any address will do");
         if let Some(witness) = self.witness(env, Machine::Store(disk)) {
+            if let Some(array) = self.array_of(Machine::Store(disk)) {
+                let id = self.state.lock().dirs[&Machine::Store(disk)].id;
+                return array.run_store(env, Machine::Store(disk), listener, (id, &witness)).await;
+            }
             return witness::store(env, self.medium(disk), listener, &witness, None).await;
         }
         match Store::new(env, self.medium(disk)).await {

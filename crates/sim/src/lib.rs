@@ -5,6 +5,7 @@
 //! judges at once, and a `run` ends with an `audit`. A `batch` is many runs. The tests add scenarios,
 //! each of which aims at one case. An `estate` is for histories in which an operator moves, copies and restores the disk.
 
+mod array;
 mod audit;
 mod batch;
 mod client;
@@ -24,6 +25,7 @@ mod witness;
 mod workload;
 mod world;
 
+pub use array::Array;
 pub use batch::Batch;
 pub use client::{Client, Searching};
 pub use cluster::{Cluster, Shape};
@@ -32,5 +34,5 @@ pub use plan::{
     SNAPSHOT_SEEDS, SPREAD_SEEDS, WALK_SEEDS,
 };
 pub use program::Program;
-pub use run::{run, run_on_many_disks, run_with, run_witnessed};
+pub use run::{run, run_on_arrays, run_on_many_disks, run_with, run_witnessed};
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

@@ -44,38 +44,73 @@ pub fn run_on_many_disks(seed: u64) -> Outcome {
     })
 }
 
+/// Each disk has a pair of stores, and besides the usual faults there are some that aim at those.
+pub fn run_on_arrays(seed: u64) -> Outcome {
+    let mut plan = Plan::draw(seed);
+    plan.time += Duration::from_secs(10);
+    let operator = async |cluster: &Arc<Cluster>, until| {
+        let (world, mut random) = (&cluster.world, cluster.world.random());
+        while world.elapsed() + 5 * CALM < until {
+            let disk = random.random_range(0..cluster.shape.disks);
+            let (array, store) = (cluster.array(disk), one_of(&mut random, &cluster.pair(disk)));
+            let time = CALM.mul_f64(random.random_range(0.5..2.5));
+            match random.random_range(0..5) {
+                0 => cluster.process(store).strike(one_of(&mut random, &[Blow::Kill, Blow::PowerLoss])),
+                1 => cluster.process(store).strike(Blow::Pause(time)),
+                2 => array.cut_off(store, true),
+                3 => _ = world.slow_disks.lock().insert(store, time / 2),
+                _ => cluster.processes().iter().for_each(|other| world.cut(other.machine, store, time)),
+            }
+            world.sleep(time).await;
+            array.cut_off(store, false);
+            world.slow_disks.lock().remove(&store);
+        }
+    };
+    let plan = Arc::new(plan);
+    Cluster::run_on_arrays(seed, plan.shape.clone(), async |cluster| {
+        direct(cluster, seed, plan, operator).await
+    })
+}
+
 fn run_plan(seed: u64, plan: Plan, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) -> Outcome {
     let plan = Arc::new(plan);
-    Cluster::run(seed, plan.shape.clone(), async |cluster| {
-        tracing::info!("{plan:?}");
-        cluster.judge.model.lock().may_be_full = plan.fills;
-        let nodes = (0..plan.nodes).map(|index| keep_node_busy(cluster.clone(), plan.clone(), index));
-        let nodes = join_all(nodes.map(|node| cluster.outside.run(node)));
-        let faults = async {
-            let copy = async {
-                let is_wanted = OLD_STORE_SEEDS.contains(&seed) && plan.shape.disks > 1;
-                if is_wanted { Some(cluster.copy_a_disk_before(plan.time).await) } else { None }
-            };
-            let (old, ..) = futures::join!(copy, torment(cluster, &plan), revive(cluster, &plan));
-            tracing::info!("the faults stop");
-            cluster.world.heal();
-            cluster.processes().iter().for_each(|process| process.relieve());
-            [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
-            if let Some((disk, old)) = old {
-                cluster.restart_all_with(disk, old).await;
-            }
-            start_the_dead(cluster, || true);
-        };
-        let snapshots = SNAPSHOT_SEEDS.contains(&seed).then(|| crate::snapshots::operate(cluster, &plan));
-        futures::join!(faults, operator(cluster, plan.time), OptionFuture::from(snapshots));
-        cluster.promptly("the workload", nodes).await;
+    Cluster::run(seed, plan.shape.clone(), async |cluster| direct(cluster, seed, plan, operator).await)
+}
 
-        if cluster.world.random().random() {
-            cluster.processes().iter().for_each(|process| process.strike(Blow::PowerLoss));
-            start_the_dead(cluster, || true);
+async fn direct(
+    cluster: &Arc<Cluster>,
+    seed: u64,
+    plan: Arc<Plan>,
+    operator: impl AsyncFnOnce(&Arc<Cluster>, Duration),
+) {
+    tracing::info!("{plan:?}");
+    cluster.judge.model.lock().may_be_full = plan.fills;
+    let nodes = (0..plan.nodes).map(|index| keep_node_busy(cluster.clone(), plan.clone(), index));
+    let nodes = join_all(nodes.map(|node| cluster.outside.run(node)));
+    let faults = async {
+        let copy = async {
+            let is_wanted = OLD_STORE_SEEDS.contains(&seed) && plan.shape.disks > 1;
+            if is_wanted { Some(cluster.copy_a_disk_before(plan.time).await) } else { None }
+        };
+        let (old, ..) = futures::join!(copy, torment(cluster, &plan), revive(cluster, &plan));
+        tracing::info!("the faults stop");
+        cluster.world.heal();
+        cluster.processes().iter().for_each(|process| process.relieve());
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
+        if let Some((disk, old)) = old {
+            cluster.restart_all_with(disk, old).await;
         }
-        cluster.audit().await;
-    })
+        start_the_dead(cluster, || true);
+    };
+    let snapshots = SNAPSHOT_SEEDS.contains(&seed).then(|| crate::snapshots::operate(cluster, &plan));
+    futures::join!(faults, operator(cluster, plan.time), OptionFuture::from(snapshots));
+    cluster.promptly("the workload", nodes).await;
+
+    if cluster.world.random().random() {
+        cluster.processes().iter().for_each(|process| process.strike(Blow::PowerLoss));
+        start_the_dead(cluster, || true);
+    }
+    cluster.audit().await;
 }
 
 async fn torment(cluster: &Arc<Cluster>, plan: &Plan) {
@@ -101,7 +136,7 @@ async fn revive(cluster: &Arc<Cluster>, plan: &Plan) {
 }
 
 fn start_the_dead(cluster: &Arc<Cluster>, mut is_lucky: impl FnMut() -> bool) {
-    let machines = cluster.stores().chain(cluster.servers());
+    let machines = cluster.stores().chain(cluster.second_stores()).chain(cluster.servers());
     machines
         .filter(|machine| !cluster.process(*machine).is_alive() && is_lucky())
         .for_each(|dead| cluster.start(dead));

@@ -16,7 +16,7 @@ use crate::world::Machine;
 
 /// One machine's state directory.
 pub struct StateDir {
-    id: WitnessId,
+    pub id: WitnessId,
     notes: Mutex<Halves>,
 }
 
@@ -92,10 +92,14 @@ pub async fn store(
         .inspect(|store| copy.iter().for_each(|name| store.declare_copy(name)))
     {
         Err(error) => error.to_string(),
-        Ok(store) => futures::select_biased! {
-            error = store.serve(listener).fuse() => error.to_string(),
-            error = store.attend(witness).fuse() => error.to_string(),
-        },
+        Ok(store) => serve(&store, listener, witness).await,
+    }
+}
+
+pub async fn serve(store: &Store, listener: Box<dyn Listener>, witness: &Witness) -> String {
+    futures::select_biased! {
+        error = store.serve(listener).fuse() => error.to_string(),
+        error = store.attend(witness).fuse() => error.to_string(),
     }
 }
 

@@ -21,7 +21,7 @@ pub struct Attendance {
     pub phase: Phase,
     /// See [`RollCall::upgrade`].
     pub upgrade: Option<u32>,
-    began: Instant,
+    pub began: Instant,
     reports: Vec<(Report, Instant, Weak<Link>)>,
     /// When each last said, in this round, that its note is up to date. `None` if it has since said that it is leaving.
     last_heard: BTreeMap<WitnessId, Option<Instant>>,

@@ -24,6 +24,7 @@ use shoal_format::reservation::Access;
 use crate::data::LARGE_WRITE;
 use crate::dialect::Dialect;
 use crate::gate::Session;
+use crate::takeover::Tenure;
 use crate::{Refusal, Store};
 
 /// The weight of requests under way, and the bytes of replies not yet sent.
@@ -56,10 +57,20 @@ pub struct Connection {
     others: FuturesUnordered<Work>,
     /// The weight of the requests in all those.
     load: usize,
+    /// To be told that this client gets through, if it is on another machine.
+    listening: Option<Tenure>,
+    /// Wakes us when a lease that has lapsed is renewed.
+    renewal: Option<BoxFuture<'static, ()>>,
 }
 
 impl Connection {
-    pub fn new(store: Store, stream: Stream, session: Session, dialect: Dialect) -> Self {
+    pub fn new(
+        store: Store,
+        stream: Stream,
+        session: Session,
+        dialect: Dialect,
+        listening: Option<Tenure>,
+    ) -> Self {
         let (arriving, changes, changing, along, landed, others, load) = Default::default();
         Self {
             store,
@@ -74,6 +85,8 @@ impl Connection {
             landed,
             others,
             load,
+            listening,
+            renewal: None,
         }
     }
 
@@ -88,7 +101,7 @@ impl Connection {
         if self.session.is_replaced() || self.store.shared.failure.get().is_some() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let (mut taken, mut has_more) = (0, true);
+        let (mut taken, mut has_more, received) = (0, true, self.wire.received());
         while has_more && taken < BATCH && self.has_room() {
             match self.poll_request(context)? {
                 Poll::Ready((request, payload)) => {
@@ -101,11 +114,29 @@ impl Connection {
         while let Poll::Ready((request, outcome)) = self.poll_done(context) {
             self.finish(request, outcome)?;
         }
-        let _ = self.wire.poll_send(context)?;
+        if let Some(tenure) = &self.listening
+            && (self.wire.received() > received || !self.has_room())
+        {
+            tenure.hear();
+        }
+        if self.poll_lease(context).is_ready() {
+            let _ = self.wire.poll_send(context)?;
+        }
         if has_more && self.has_room() {
             context.waker().wake_by_ref();
         }
         Ok(())
+    }
+
+    /// It is asked after the replies have been worked out, since a successor may have changed the disk during a read.
+    fn poll_lease(&mut self, context: &mut Context) -> Poll<()> {
+        if let Some(tenure) = self.store.shared.tenure.as_ref().filter(|tenure| !tenure.has_lease()) {
+            ready!(
+                self.renewal.get_or_insert_with(|| tenure.clone().until_leased().boxed()).poll_unpin(context)
+            );
+        }
+        self.renewal = None;
+        Poll::Ready(())
     }
 
     fn has_room(&self) -> bool {

@@ -55,7 +55,12 @@ impl Data {
             let _held = thread;
             work(&*shared.medium)
         });
-        looking.await.map_err(|error| match error.raw_os_error() {
+        let looked = looking.await;
+        // A lost path fails reads just as a bad sector does. But it fails the beat too, and the client then asks our successor.
+        if let (Err(_), Some(tenure)) = (&looked, &self.shared.tenure) {
+            tenure.until_next_beat().await;
+        }
+        looked.map_err(|error| match error.raw_os_error() {
             // A bad sector is the reader's problem, and no reason to stop serving the rest.
             Some(libc::EIO) => {
                 self.shared.traffic.lock().read_errors += 1;
@@ -115,6 +120,12 @@ impl Data {
             shared.must(work)
         });
         changing.await
+    }
+
+    /// For a store that has stopped: waits for the writes and the flush that are under way.
+    pub async fn drain(self: &Arc<Self>) {
+        drop(self.writers.acquire_many(WRITERS as u32).await);
+        let _ = self.flush().await;
     }
 
     /// Makes durable all that has landed.

@@ -32,6 +32,8 @@ pub async fn negotiate(
         return Err(io::Error::other("the store has stopped"));
     }
     let delivery = shoal_env::Delivery::of(&stream);
+    // Clients of a pair take whichever greets them.
+    shared.until_leased().await;
     send(&mut stream, nbd::GREETING).await?;
     let flags = stream.read_u32().await?;
     if flags & !nbd::NO_ZEROES != nbd::FIXED_NEWSTYLE {
@@ -144,6 +146,7 @@ pub async fn negotiate(
                 say(reply::UNSUPPORTED, &[])
             }
         };
+        shared.until_leased().await;
         send(&mut stream, &replies).await?;
         if let Some(opened) = session {
             return Ok((shared.env.until_revoked(stream, key), opened.map_err(io::Error::other)?, dialect));

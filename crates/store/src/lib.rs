@@ -5,7 +5,7 @@
 //!
 //! A connection goes through `handshake` and is then run by `connection`, which asks the `gate`
 //! whether its I/O may land, and has `data` carry it out on the [`Medium`]. A volume's first disk lets none land until
-//! `opening` has had the word of its witnesses.
+//! `opening` has had the word of its witnesses. On a LUN that several machines reach, `takeover` decides whose store runs.
 
 mod attendance;
 mod connection;
@@ -20,6 +20,7 @@ mod opening;
 mod revoked;
 mod rounds;
 mod state;
+pub mod takeover;
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -36,9 +37,10 @@ use crate::connection::Connection;
 use crate::data::Data;
 use crate::earlier_release::EarlierRelease;
 use crate::gate::Gate;
-pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
+pub use crate::medium::{BlockDevice, Drive, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
 use crate::state::State;
+use crate::takeover::Tenure;
 
 /// What a connection within the process holds in each direction.
 const PIPE_BYTES: usize = 256 << 10;
@@ -65,6 +67,8 @@ struct Shared {
     traffic: Mutex<Traffic>,
     flushes: Mutex<Timings>,
     earlier_release: EarlierRelease,
+    /// For one of a pair on a LUN. Nothing is sent to a client without its lease.
+    tenure: Option<Tenure>,
 }
 
 /// Why a request isn't carried out.
@@ -74,6 +78,13 @@ enum Refusal {
     Error(u32),
     /// With no answer at all: the connection ends, and its client asks again on another.
     HangUp,
+}
+
+async fn until_ended(tenure: Option<&Tenure>) -> io::Error {
+    match tenure {
+        Some(tenure) => tenure.until_ended().await,
+        None => std::future::pending().await,
+    }
 }
 
 impl Shared {
@@ -88,10 +99,19 @@ impl Shared {
         work(&*self.medium).map_err(|error| self.stop(error))
     }
 
+    async fn until_leased(&self) {
+        if let Some(tenure) = &self.tenure {
+            tenure.clone().until_leased().await;
+        }
+    }
+
     fn stop(&self, error: io::Error) -> Refusal {
-        let why = format!(
-            "the store has stopped because its disk failed: {error}; see to that, and start it again"
-        );
+        let why = match error.kind() {
+            io::ErrorKind::ResourceBusy => format!("the store has stopped because {error}"),
+            _ => format!(
+                "the store has stopped because its disk failed: {error}; see to that, and start it again"
+            ),
+        };
         if self.failure.set(io::Error::new(error.kind(), why.clone())).is_ok() {
             tracing::error!("{why}");
         }
@@ -103,16 +123,30 @@ impl Shared {
 impl Store {
     /// A store for which nobody bears witness. It gives no disk a roster, so those that it makes are always open.
     pub async fn new(env: &Env, medium: Arc<dyn Medium>) -> io::Result<Self> {
-        Self::start(env, medium, false).await
+        Self::start(env, medium, false, None).await
     }
 
     /// A store that keeps a volume's first disk closed until that has been vouched for, and saves nothing before. Its own
     /// witness must [attend](Self::attend).
     pub async fn with_roster(env: &Env, medium: Arc<dyn Medium>) -> io::Result<Self> {
-        Self::start(env, medium, true).await
+        Self::with_tenure(env, medium, None).await
     }
 
-    async fn start(env: &Env, medium: Arc<dyn Medium>, keeps_roster: bool) -> io::Result<Self> {
+    /// The same. With a tenure it answers only under that one's lease, and stops when that ends.
+    pub async fn with_tenure(env: &Env, medium: Arc<dyn Medium>, tenure: Option<Tenure>) -> io::Result<Self> {
+        tokio::select! {
+            biased;
+            why = until_ended(tenure.as_ref()) => Err(why),
+            started = Self::start(env, medium, true, tenure.clone()) => started,
+        }
+    }
+
+    async fn start(
+        env: &Env,
+        medium: Arc<dyn Medium>,
+        keeps_roster: bool,
+        tenure: Option<Tenure>,
+    ) -> io::Result<Self> {
         let (disk, starting) = (env.random(), medium.clone());
         let (state, relatives) = env.blocking(move || State::find(&*starting, disk)).await?;
         env.revocations().add(state.revoked.iter().copied());
@@ -120,6 +154,7 @@ impl Store {
             earlier_release: EarlierRelease::new(&*medium),
             env: env.clone(),
             medium,
+            tenure,
             declared_copy: OnceLock::new(),
             is_end_in_doubt: false.into(),
             listed_stores: OnceLock::new(),
@@ -130,6 +165,7 @@ impl Store {
             flushes: Mutex::default(),
         });
         let gate = Arc::new(Gate::new(&shared, state, relatives, keeps_roster));
+        shared.tenure.iter().for_each(|tenure| tenure.report_on(&gate));
         let store = Self { data: Arc::new(Data::new(&shared, &gate)), gate, shared };
         if keeps_roster && store.gate.roll_call().is_none_or(|call| call.roster.members.is_empty()) {
             store.close_if_first().await.map_err(io::Error::other)?;
@@ -203,9 +239,21 @@ impl Store {
             shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream, false));
         tokio::select! {
             biased;
+            why = until_ended(self.shared.tenure.as_ref()) => {
+                self.shared.stop(why);
+                self.failure().await
+            }
             failure = self.failure() => failure,
             never = serving => match never {},
         }
+    }
+
+    /// Returns once nothing more can be written to the medium.
+    pub async fn halt(&self) {
+        self.shared.failure.get_or_init(|| io::Error::other("the store has stopped"));
+        self.shared.failed.raise();
+        self.data.drain().await;
+        let _ = self.gate.save().await;
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -234,8 +282,9 @@ impl Store {
 
     /// Does the handshake, and returns the rest of the connection's life.
     async fn greet(self, stream: Stream, is_local: bool) -> io::Result<impl Future<Output = ()>> {
+        let listening = self.shared.tenure.clone().filter(|_| !is_local && shoal_env::is_remote(&stream));
         let (stream, session, dialect) =
             handshake::negotiate(&self.shared, &self.gate, stream, is_local).await?;
-        Ok(Connection::new(self, stream, session, dialect).run())
+        Ok(Connection::new(self, stream, session, dialect, listening).run())
     }
 }

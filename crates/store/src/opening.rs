@@ -68,7 +68,7 @@ impl Gate {
     pub async fn advance(self: &Arc<Self>) -> Result<(), Refusal> {
         let Ok(_alone) = self.stepping.try_lock() else { return Ok(()) };
         while let Some(call) = self.roll_call() {
-            match call.next_step() {
+            match call.next_step().or_else(|| self.step_as_successor(&call)) {
                 Some(Step::Start(signing)) => self.start(call.round, signing).await?,
                 Some(Step::Open(signing)) => self.open_as_signed(call.round, signing).await?,
                 Some(Step::Enrol(id, member)) => {

@@ -50,7 +50,7 @@ pub struct State {
     pub revoked: BTreeSet<KeyId>,
     /// How far the disk had come when this process found it.
     #[serde(skip)]
-    found: Progress,
+    pub found: Progress,
 }
 
 /// What a store knows of other machines. Release 0.2.0 passes over this, and drops it as it saves.
@@ -109,9 +109,10 @@ impl State {
 
     /// Takes on what all the witnesses have signed. `disk` must be random.
     pub fn open(&mut self, Signing { claim, roster }: &Signing, disk: u64) {
-        self.roster = Some(Roster { opened: self.past.now.boot, ..roster.clone() });
+        let leader = roster.leader.filter(|leader| roster.members.contains_key(leader));
+        self.roster = Some(Roster { opened: self.past.now.boot, leader, ..roster.clone() });
         // The leader may not be on the new roster.
-        if claim.is_some() && self.lead.address.take().is_some() {
+        if (claim.is_some() || leader != roster.leader) && self.lead.address.take().is_some() {
             self.lead.term = self.lead.term.next();
         }
         self.move_beat();

@@ -72,6 +72,16 @@ pub fn store(page: &mut Page, store: &Store, dir: &Path) {
     }
 }
 
+/// Both are false for a store without `--standby`.
+pub fn pair(page: &mut Page, is_serving: bool, is_ready: bool) {
+    page.gauge(
+        "shoal_store_needs_standby",
+        "Whether it serves its disk as one of a pair",
+        u64::from(is_serving),
+    );
+    page.gauge("shoal_store_standby_ready", "Whether it could take over from the other", u64::from(is_ready));
+}
+
 /// A standby gives its counters too, so that the first fence after a failover shows as an increase.
 pub fn server(page: &mut Page, server: &Server) {
     for (name, help, mark) in [

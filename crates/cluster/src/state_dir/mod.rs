@@ -5,11 +5,13 @@
 //! | `id` | The witness's id, in hexadecimal |
 //! | `VOLUME/N`, `VOLUME-COPY/N` | The notes of one line. Each process locks, and writes, the first number that is free |
 //! | `revoked/VOLUME/KEY`, `revoked/VOLUME-COPY/KEY` | Nothing. Its name is the id of a key that is revoked in that line |
+//! | `reservations/KEY` | Nothing. A store of this machine has drawn that key for a LUN, and keeps the file locked |
 //!
 //! A file has two sectors, which are written in turn so that a crash or a reader finds one whole. Each has the checksum of
 //! the rest (`u64`, XXH3), then a serial and a [`Note`] in `postcard`.
 
 mod former;
+mod keyring;
 pub mod node;
 
 use std::fs::{self, File};
@@ -26,6 +28,8 @@ use shoal_format::machine_keys::KeyId;
 use shoal_format::witness::{FormerNotes, Line, MAX_NAME, Member, Note, Role, WitnessId};
 use shoal_format::{VolumeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::keyring::keyring;
 
 /// The part of a sector that is used.
 const NOTE_BYTES: usize = 256;
@@ -57,8 +61,13 @@ pub fn witness(
     Witness::new(env, notebook(role, dir.or_else(|| default_state_dir(role))), Member { role, name }, copy)
 }
 
+/// That of the store's witness in `dir`, or in the default directory.
+pub fn stores_witness_id(dir: Option<PathBuf>) -> io::Result<WitnessId> {
+    notebook(Role::Store, dir.or_else(|| default_state_dir(Role::Store))).id()
+}
+
 fn notebook(role: Role, dir: Option<PathBuf>) -> Arc<dyn Notebook> {
-    Arc::new(StateDir { dir, role, id: OnceLock::new(), shelves: Mutex::default() })
+    Arc::new(StateDir::new(role, dir))
 }
 
 struct StateDir {
@@ -86,6 +95,10 @@ struct Own {
 }
 
 impl StateDir {
+    fn new(role: Role, dir: Option<PathBuf>) -> Self {
+        Self { dir, role, id: OnceLock::new(), shelves: Mutex::default() }
+    }
+
     /// Runs `work` on the witness's own directory, and says where an error happened.
     fn within<T>(&self, work: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let homeless = || io::Error::other("this user has no home directory; give --state-dir");

@@ -12,13 +12,14 @@ use shoal_format::reservation::{Hello, Unwelcome, Welcome};
 use shoal_format::witness::advice_for;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::Store;
+use super::pair::{Duty, Lookout};
+use super::{Route, Store};
 use crate::{Access, Error, Result};
 
 /// The kernel of a machine that is up answers at once. This allows for two lost packets.
-const CONNECT_TIME: Duration = Duration::from_secs(4);
+pub const CONNECT_TIME: Duration = Duration::from_secs(4);
 /// The store itself may have a thousand handshakes to do, on a machine that is overloaded.
-const HANDSHAKE_TIME: Duration = Duration::from_secs(15);
+pub const HANDSHAKE_TIME: Duration = Duration::from_secs(15);
 /// More than a store gives just as it stops or goes on.
 const MANY_ANSWERS: usize = 8;
 /// The pause between attempts doubles from the first to the second. A store that is back is in use
@@ -28,6 +29,8 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(
 pub struct Dialler {
     pub store: Arc<Store>,
     hello: Hello,
+    /// Which of a pair the latest connection is to.
+    reached: usize,
 }
 
 impl Dialler {
@@ -36,7 +39,13 @@ impl Dialler {
         Self {
             store: store.clone(),
             hello: Hello { access, link, attempt: 0, seen: None, written: None, is_witness },
+            reached: 0,
         }
+    }
+
+    /// For the latest connection, if the disk has two addresses.
+    pub fn lookout(&self) -> Option<Lookout> {
+        if let Route::Pair(pair) = &self.store.route { Some(Lookout::new(pair, self.reached)) } else { None }
     }
 
     pub async fn dial_once(&mut self) -> Result<(Stream, Welcome)> {
@@ -85,10 +94,8 @@ impl Dialler {
             self.hello.seen = *self.store.seen.lock();
             self.hello.written = *self.store.written.lock();
         }
+        let stream = self.connect().await?;
         let env = &self.store.env;
-        // The resolver has limits of its own. If it fails, connecting says so.
-        let _ = env.look_up(&self.store.name).await;
-        let stream = env.timeout(CONNECT_TIME, (self.store.connect)()).await??;
         // Searches read as observers.
         if self.hello.access == Access::Observer {
             shoal_env::Delivery::of(&stream).retransmit_soon();
@@ -107,8 +114,11 @@ impl Dialler {
             }
             // Only a witness is told whether the disk is a copy's, for which the advice differs.
             Err(why @ Unwelcome::RolledBack) if !self.store.is_witness => {
-                let witness = Self::new(&self.store.afresh(true), Access::Observer);
-                let asking = async { witness.handshake((self.store.connect)().await?).await };
+                let mut witness = Self::new(&self.store.afresh(true), Access::Observer);
+                let asking = async {
+                    let stream = witness.connect().await?;
+                    witness.handshake(stream).await
+                };
                 let welcome = env.timeout(HANDSHAKE_TIME, asking).await??.1.map_err(io::Error::other)?;
                 Err(self.store.failed(advice_for(welcome.copy.as_ref(), why.to_string())))
             }
@@ -119,12 +129,29 @@ impl Dialler {
         })
     }
 
+    /// A pair's store has greeted by then.
+    async fn connect(&mut self) -> io::Result<Stream> {
+        let Store { env, name, route, .. } = &*self.store;
+        match route {
+            Route::Single(connect) => {
+                // The resolver has limits of its own. If it fails, connecting says so.
+                let _ = env.look_up(name).await;
+                env.timeout(CONNECT_TIME, connect()).await?
+            }
+            Route::Pair(pair) => {
+                let (stream, which) = pair.reach().await?;
+                self.reached = which;
+                Ok(stream)
+            }
+        }
+    }
+
     async fn handshake(&self, mut stream: Stream) -> io::Result<(Stream, Result<Welcome, Unwelcome>)> {
         let denied = |why| io::Error::new(ErrorKind::PermissionDenied, why);
-        let mut greeting = [0; nbd::GREETING.len()];
-        stream.read_exact(&mut greeting).await?;
-        if greeting[..16] != nbd::GREETING[..16] {
-            return Err(io::Error::other("what answers there doesn't speak NBD"));
+        if matches!(self.store.route, Route::Single(_)) && Duty::read(&mut stream).await? != Duty::Serving {
+            return Err(io::Error::other(
+                "it is a standby; name both stores of the pair, as HOST:PORT+HOST:PORT",
+            ));
         }
         stream.write_u32(nbd::FIXED_NEWSTYLE).await?;
         if self.store.env.has_keys() {

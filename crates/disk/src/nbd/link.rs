@@ -29,6 +29,7 @@ use tokio::sync::mpsc;
 
 use super::calls::{Call, Calls};
 use super::dial::Dialler;
+use super::pair::{Alarm, Lookout};
 use crate::{Error, Result};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -151,6 +152,7 @@ struct Connection {
     tick: BoxFuture<'static, ()>,
     received_at_tick: u64,
     silent_ticks: u32,
+    lookout: Option<Lookout>,
 }
 
 /// Why a connection ends.
@@ -185,8 +187,15 @@ impl Driver {
         loop {
             let (wire, tick) = (Wire::new(stream), store.env.sleep(TICK));
             let protocol = welcome.release.protocol.min(self.dialler.store.env.release().protocol);
-            let mut connection =
-                Connection { wire, protocol, arriving: None, tick, received_at_tick: 0, silent_ticks: 0 };
+            let mut connection = Connection {
+                wire,
+                protocol,
+                arriving: None,
+                tick,
+                received_at_tick: 0,
+                silent_ticks: 0,
+                lookout: self.dialler.lookout(),
+            };
             match poll_fn(|context| {
                 self.turn(&mut connection, context).err().map_or(Poll::Pending, Poll::Ready)
             })
@@ -228,6 +237,18 @@ impl Driver {
         }
         while let Some(call) = self.calls.next() {
             connection.queue(call);
+        }
+        while let Some(lookout) = &mut connection.lookout
+            && let Poll::Ready(alarm) =
+                lookout.poll(context, self.calls.is_waiting(), connection.wire.received())
+        {
+            match alarm {
+                Alarm::Ping => connection.queue(self.calls.ping()),
+                Alarm::Moved => {
+                    self.dialler.store.env.mark(Mark::StoreFollowed);
+                    return Err(io::Error::other("the other store of its pair has taken over").into());
+                }
+            }
         }
         if self.stuck.is_some_and(|cookie| self.calls.sent(cookie).is_none()) {
             (self.stuck, self.clog) = (None, None);

@@ -6,6 +6,7 @@
 mod calls;
 mod dial;
 mod link;
+mod pair;
 mod roster;
 
 use std::io;
@@ -31,6 +32,8 @@ use shoal_format::{Incarnation, Term, codec};
 use self::calls::Call;
 use self::dial::Dialler;
 use self::link::{Clogs, Link};
+use self::pair::Pair;
+pub use self::pair::{Duty, pair_address, split_pair};
 use crate::address::Neighbours;
 use crate::bounds::Bounds;
 use crate::{Access, Device, Disk, Error, Fencing, Io, Lead, Lineage, Result, Traffic};
@@ -38,8 +41,11 @@ use crate::{Access, Device, Disk, Error, Fencing, Io, Lead, Lineage, Result, Tra
 /// Incarnations in one request. Each takes ten bytes at most.
 const NODES_AT_ONCE: usize = MAX_REQUEST as usize / 16;
 
-/// The store at `host:port`.
+/// The store at `host:port`, or whichever of a pair serves.
 pub fn device(env: &Env, address: &str) -> Arc<dyn Device> {
+    if let Some(addresses) = split_pair(address) {
+        return NbdDevice::at(env, address, Route::Pair(Arc::new(Pair::new(env, addresses))));
+    }
     let (network, target) = (env.clone(), address.to_owned());
     device_over(env, address, move || {
         let (network, target) = (network.clone(), target.clone());
@@ -53,17 +59,22 @@ pub fn device_over(
     name: &str,
     connect: impl Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync + 'static,
 ) -> Arc<dyn Device> {
-    let store = Store::new(env, name, Arc::new(connect), false);
-    Arc::new(NbdDevice { store, neighbours: Neighbours::default() })
+    NbdDevice::at(env, name, Route::Single(Arc::new(connect)))
 }
 
 type Connect = Arc<dyn Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync>;
+
+#[derive(Clone)]
+enum Route {
+    Single(Connect),
+    Pair(Arc<Pair>),
+}
 
 /// What all the disks opened from one device share.
 struct Store {
     env: Env,
     name: String,
-    connect: Connect,
+    route: Route,
     /// See [`Device::open_as_witness`].
     is_witness: bool,
     /// Kept here so that a node that opens the disk anew doesn't forget what it has seen.
@@ -76,12 +87,12 @@ struct Store {
 }
 
 impl Store {
-    fn new(env: &Env, name: &str, connect: Connect, is_witness: bool) -> Arc<Self> {
+    fn new(env: &Env, name: &str, route: Route, is_witness: bool) -> Arc<Self> {
         let (seen, written, clogs, release, key) = Default::default();
         Arc::new(Self {
             env: env.clone(),
             name: name.into(),
-            connect,
+            route,
             is_witness,
             seen,
             written,
@@ -93,7 +104,7 @@ impl Store {
 
     /// The same store, of which nothing has been seen.
     fn afresh(&self, is_witness: bool) -> Arc<Self> {
-        Self::new(&self.env, &self.name, self.connect.clone(), is_witness)
+        Self::new(&self.env, &self.name, self.route.clone(), is_witness)
     }
 
     fn saw(&self, progress: Progress) {
@@ -113,6 +124,12 @@ impl Store {
 struct NbdDevice {
     store: Arc<Store>,
     neighbours: Neighbours,
+}
+
+impl NbdDevice {
+    fn at(env: &Env, name: &str, route: Route) -> Arc<dyn Device> {
+        Arc::new(Self { store: Store::new(env, name, route, false), neighbours: Neighbours::default() })
+    }
 }
 
 #[async_trait]

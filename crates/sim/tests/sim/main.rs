@@ -52,6 +52,7 @@ mod slow_stores;
 mod snapshots;
 mod space;
 mod spread;
+mod standbys;
 mod stores;
 mod streams;
 mod takeovers;

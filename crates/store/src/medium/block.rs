@@ -7,6 +7,7 @@
 //! | 1 MiB | Which device this was when it was last served. The command `shoal store` keeps that. |
 //! | 2 MiB | The two values that the tail may have, each written like the count. |
 //! | 3 MiB | If the line has version 3: the disk's last sector, in whose place the tail then is. |
+//! | 3.5 MiB | The beat of a store that has a standby (`takeover/beat.rs`). |
 //! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
 //! | 16 MiB | The disk. |
 //! | After the disk, if there is room | The *tail*: the checksum of the state, written like the count. It gives away a copy that was cut short. |
@@ -16,10 +17,10 @@
 //! A used device isn't wiped, which could take hours, so beyond its start the disk holds anything at
 //! first. Nothing there passes a checksum of the new volume's.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -32,7 +33,7 @@ use super::common::{
     COUNT_BYTES, EAGER_BYTES, VERSION, VERSION_WITH_MOVED_END, about, decode_count, decode_line_up_to,
     encode_count, encode_line, read_twins, write_twins,
 };
-use super::{Medium, cache, sys};
+use super::{Drive, Medium, cache, sys};
 
 const MIB: u64 = 1 << 20;
 /// All within the first MiB, which is what an operator zeroes to use the device anew.
@@ -45,7 +46,7 @@ const MOVED_END_OFFSET: u64 = 3 * MIB;
 const HEADER_BYTES: u64 = 16 * MIB;
 
 pub struct BlockDevice {
-    file: File,
+    file: Drive,
     size: u64,
     is_of_earlier_version: AtomicBool,
     /// Held through any I/O of the last sector.
@@ -56,6 +57,7 @@ pub struct BlockDevice {
 
 impl BlockDevice {
     pub const MARK_OFFSET: u64 = MIB;
+    pub const BEAT_OFFSET: u64 = 3 * MIB + MIB / 2;
 
     pub fn is_at(path: &Path) -> bool {
         path.metadata().is_ok_and(|about| about.file_type().is_block_device())
@@ -63,44 +65,72 @@ impl BlockDevice {
 
     /// Makes a disk of `size`, or of as much as fits, on a device whose first MiB is blank.
     pub fn create(path: &Path, size: u64) -> io::Result<Self> {
+        Self::create_on(&Drive::claim(path, false)?, size)
+    }
+
+    pub fn create_on(file: &Drive, size: u64) -> io::Result<Self> {
+        Self::refuse_used(file)?;
         let create = || {
-            let mut file = claim(path)?;
-            let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES + SECTOR);
+            let room = file.size()?.saturating_sub(HEADER_BYTES + SECTOR);
             let size = size.min(room).min(DiskAddr::MAX_DISK_SIZE) / SECTOR * SECTOR;
             if size < HEADER_BYTES {
                 return Err(io::Error::new(ErrorKind::InvalidInput, "that would hold less than 16 MiB"));
             }
-            // File systems and partition tables all put something there.
-            if read(&file, 0, MIB)?.iter().any(|&byte| byte != 0) {
-                let why = "it holds something already; if that can go, zero its first MiB";
-                return Err(io::Error::new(ErrorKind::AlreadyExists, why));
-            }
             // An earlier store's state, and an earlier volume's labels.
             file.write_all_at(&vec![0; 2 * HEADER_BYTES as usize], 0)?;
             file.sync_data()?;
-            file.write_all_at(&encode_line(VERSION, size), 0)?;
-            Self::load(file)
+            let mut line = encode_line(VERSION, size);
+            line.resize(SECTOR as usize, 0);
+            file.write_all_at(&line, 0)?;
+            Self::load(file.clone())
         };
-        create().map_err(|error| about(path, "can't make a store on", error))
+        create().map_err(|error| about(file.path(), "can't make a store on", error))
+    }
+
+    /// File systems and partition tables all put something in the first MiB.
+    pub fn is_blank(file: &Drive) -> io::Result<bool> {
+        Ok(read(file, 0, MIB.min(file.size()?))?.iter().all(|byte| *byte == 0))
+    }
+
+    pub fn refuse_used(file: &Drive) -> io::Result<()> {
+        let used = || {
+            io::Error::new(
+                ErrorKind::AlreadyExists,
+                "it holds something already; if that can go, zero its first MiB",
+            )
+        };
+        let checked = Self::is_blank(file).and_then(|is_blank| is_blank.then_some(()).ok_or_else(used));
+        checked.map_err(|error| about(file.path(), "can't make a store on", error))
     }
 
     /// Fails with [`ErrorKind::NotFound`] if there is no disk, and [`ErrorKind::ResourceBusy`] if it is in use.
     pub fn open(path: &Path) -> io::Result<Self> {
-        claim(path).and_then(Self::load).map_err(|error| about(path, "can't open the store on", error))
+        Self::open_on(&Drive::claim(path, false)?)
     }
 
-    fn load(mut file: File) -> io::Result<Self> {
-        cache::settle(&file)?;
+    pub fn open_on(file: &Drive) -> io::Result<Self> {
+        Self::load(file.clone()).map_err(|error| about(file.path(), "can't open the store on", error))
+    }
+
+    /// Fails as [`Self::open`] would if there is no disk, and writes nothing.
+    pub fn look_for_disk(file: &Drive) -> io::Result<()> {
+        // Another machine may have written it since this one last looked.
+        let looked = sys::drop_cache(file).and_then(|()| read_lines(file));
+        looked.map(drop).map_err(|error| about(file.path(), "can't open the store on", error))
+    }
+
+    fn load(file: Drive) -> io::Result<Self> {
+        // With direct I/O only the array has a cache, where a predecessor may have left writes that clients have read.
+        // The mark is still read through this machine's.
+        if file.is_direct() {
+            file.sync_data().and_then(|()| sys::drop_cache(&file))
+        } else {
+            cache::settle(&file)
+        }?;
         sys::expect_random_reads(&file);
-        let lines = read_twins(LINE_OFFSETS, |offset| read(&file, offset, SECTOR))?;
-        let is_signed = |copy: usize| lines[copy].starts_with(b"shoal-store ");
-        let is_nearly_its_twin = lines[0].len() == lines[1].len()
-            && lines[0].iter().zip(&lines[1]).filter(|(first, twin)| first != twin).count() == 1;
-        if !(is_signed(0) || is_signed(1) && (is_nearly_its_twin || has_nothing_foreign(&file))) {
-            return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk"));
-        }
+        let lines = read_lines(&file)?;
         // The line has no checksum. Too large a size does no harm, since a volume goes by its label.
-        let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
+        let room = file.size()?.saturating_sub(HEADER_BYTES);
         let version = lines
             .iter()
             .filter_map(|line| Some(decode_line_up_to(VERSION_WITH_MOVED_END, line)?.0))
@@ -240,7 +270,8 @@ impl Medium for BlockDevice {
     }
 
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        offset + buffer.len() as u64 <= self.size - SECTOR
+        !self.file.is_direct()
+            && offset + buffer.len() as u64 <= self.size - SECTOR
             && sys::read_cached(&self.file, buffer, HEADER_BYTES + offset)
                 .is_ok_and(|count| count == buffer.len())
     }
@@ -249,7 +280,7 @@ impl Medium for BlockDevice {
         self.in_parts(offset, data.len(), |at, part| self.file.write_all_at(&data[part], at))?;
         // After the write, or a flush in between would clear the mark and miss the data.
         self.dirty.store(true, SeqCst);
-        if data.len() >= EAGER_BYTES {
+        if data.len() >= EAGER_BYTES && !self.file.is_direct() {
             sys::start_writeback(&self.file, HEADER_BYTES + offset, data.len() as u64)?;
         }
         Ok(())
@@ -297,7 +328,7 @@ impl Medium for BlockDevice {
     fn make_room_for_tail(&self) -> io::Result<()> {
         let has_moved_end = &mut *self.has_moved_end.write();
         let end = HEADER_BYTES + self.size;
-        if !*has_moved_end && (&self.file).seek(SeekFrom::End(0))? < end + SECTOR {
+        if !*has_moved_end && self.file.size()? < end + SECTOR {
             // One that can't be read stays, and its files with it, until the disk is mended.
             let Ok(sector) = read(&self.file, end - SECTOR, SECTOR) else { return Ok(()) };
             self.write_sector(MOVED_END_OFFSET, sector)?;
@@ -318,19 +349,25 @@ impl Medium for BlockDevice {
     }
 }
 
+fn read_lines(file: &Drive) -> io::Result<[Vec<u8>; 2]> {
+    let lines = read_twins(LINE_OFFSETS, |offset| read(file, offset, SECTOR))?;
+    let is_signed = |copy: usize| lines[copy].starts_with(b"shoal-store ");
+    let is_nearly_its_twin = lines[0].len() == lines[1].len()
+        && lines[0].iter().zip(&lines[1]).filter(|(first, twin)| first != twin).count() == 1;
+    if !(is_signed(0) || is_signed(1) && (is_nearly_its_twin || has_nothing_foreign(file))) {
+        return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk"));
+    }
+    Ok(lines)
+}
+
 /// The line's twin can outlast the store, if a file system or a partition table is put on the device.
-fn has_nothing_foreign(file: &File) -> bool {
+fn has_nothing_foreign(file: &Drive) -> bool {
     let is_ours = |offset: &u64| *offset == LINE_OFFSETS[1] || COUNT_OFFSETS.contains(offset);
     let mut others = (0..MIB).step_by(SECTOR as usize).filter(|offset| !is_ours(offset));
     others.all(|offset| read(file, offset, SECTOR).unwrap_or_default().iter().all(|byte| *byte == 0))
 }
 
-/// The kernel refuses this while the device is mounted, or claimed by anybody else on this machine.
-fn claim(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).custom_flags(libc::O_EXCL).open(path)
-}
-
-fn read(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+fn read(file: &impl FileExt, offset: u64, len: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }

@@ -1,6 +1,5 @@
 //! What a directory of files and a block device do alike.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -53,7 +52,7 @@ pub fn decode_count(stamp: &[u8]) -> u64 {
 
 /// Pads `bytes` to whole sectors, and writes them at each place. Part of a sector can't be written without
 /// reading it, which may fail.
-pub fn write_twins(file: &File, mut bytes: Vec<u8>, offsets: [u64; 2]) -> io::Result<()> {
+pub fn write_twins(file: &impl FileExt, mut bytes: Vec<u8>, offsets: [u64; 2]) -> io::Result<()> {
     bytes.resize(bytes.len().next_multiple_of(SECTOR as usize), 0);
     offsets.into_iter().try_for_each(|offset| file.write_all_at(&bytes, offset))
 }

@@ -3,6 +3,7 @@
 mod block;
 mod cache;
 mod common;
+mod drive;
 mod files;
 mod forgetful;
 mod memory;
@@ -14,6 +15,7 @@ use std::io;
 use std::ops::Range;
 
 pub use block::BlockDevice;
+pub use drive::Drive;
 pub use files::Files;
 pub use forgetful::Forgetful;
 pub use memory::Memory;
