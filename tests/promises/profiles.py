@@ -123,6 +123,7 @@ class Profile:
     nodes: int = 8
     servers: int = 3
     stores: int = 3
+    standby_stores: bool = False
     size: str = "6GiB"
     settings: tuple = ()
     drawn: dict = field(default_factory=dict)  # Each start of a process draws one value of each.
@@ -185,6 +186,8 @@ PROFILES = {
                      settings=("lease=1500ms",), lease=1.5, gap=0.5, faults=dict(kill_at_sync=1)),
     "outages": Profile("faults of servers and stores alone, which may cost no mount", aims=dict(leader=3, standby=1, store=2),
                        faults=dict(outage=4, long_outage=1.5, kill=2, pause=2, terminate=1), at_once=1),
+    "pairs": Profile("each store has a standby, and stores are killed often", aims=dict(leader=1, store=5), stores=2, standby_stores=True,
+                     faults=dict(kill=8, terminate=3, pause=1), at_once=1, gap=1),
     "changes": Profile("nodes are evicted, and disks added", ("changes",), size="768MiB", stores=2, faults=FAULTS | dict(evict=8, add_disk=4, terminate=10)),
     "settings": Profile("every process has settings of its own", ("any-settings",), drawn=ANY),
     "extremes": Profile("likewise, with the least that each may be", ("any-settings",), drawn=ANY | LEAST, size="1GiB", gap=3),
