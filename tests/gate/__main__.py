@@ -62,7 +62,7 @@ def cargo_targets(names: list[str], trials: list[Job]) -> list[str]:
     targets = set()
     for name in names:
         prefix = name.partition("/")[0] if "/" in name else ""
-        if prefix == "lint" or names_trials(name, trials):
+        if prefix in ("lint", "shipped") or names_trials(name, trials):
             # Any program of tests brings the binaries with it.
             targets.add("--test=e2e")
         elif prefix in programs:
@@ -87,7 +87,7 @@ def gather(options: argparse.Namespace) -> list[Job]:
         raise Refusal(f"SHOAL names no program: {given}")
     seed = options.seed or (random.randrange(2, 1 << 30) if options.soak else 1)
     trials = catalog.trials(shoal)
-    jobs = trials + (catalog.new_seeds(seed, shoal) if options.soak else catalog.linters())
+    jobs = trials + (catalog.new_seeds(seed, shoal) if options.soak else catalog.linters() + catalog.shipped())
     if options.save_times:
         names = []
     elif not options.soak and (not names or names == ["trial/"]):

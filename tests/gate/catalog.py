@@ -1,4 +1,4 @@
-"""Finds all that can be run: the linters, the trials, each Rust test, and the soak's searches with new seeds."""
+"""Finds all that can be run: the linters, the shipped builds, the trials, each Rust test, and the soak's searches with new seeds."""
 
 import json
 import os
@@ -13,6 +13,8 @@ TRIALS = ROOT / "tests/trials"
 E2E = ROOT / "crates/cli/tests/e2e"
 # Words in a test's source, and what `./test` must install for it.
 NEEDS = {"target/python": "python", "target/suites": "suites", "${OLD:-}/lib": "older glibc"}
+# The Python source that is type-checked here. The package checks its own.
+TYPED = ["tests/gate", "packaging/settings.py", "bench/record-machine.py", "bench/where-time-goes.py"]
 
 
 def needs_of(source: str) -> set[str]:
@@ -27,7 +29,7 @@ def linters() -> list[Job]:
         "clippy": ["cargo", "clippy", "--locked", "--workspace", "--all-targets", "--", "-D", "warnings"],
         "doctests": ["cargo", "test", "--locked", "--workspace", "--doc"],
         "ruff": [f"{tools}/ruff", "check", "--no-cache"],
-        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "tests/gate", "packaging/settings.py"],
+        "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "--scripts-are-modules", *TYPED],
         "settings": ["sh", "-c", "python3 packaging/settings.py markdown | diff docs/settings.md -"],
         "promises": ["tests/promises/selftest"],
     }
@@ -35,6 +37,12 @@ def linters() -> list[Job]:
         Job(f"lint/{name}", command, is_isolated=False, needs={"linters"} if tools in command[0] else set())
         for name, command in commands.items()
     ]
+
+
+def shipped() -> list[Job]:
+    """Each builds on its own cores beside the tests, and isolates what it then runs."""
+    script = str(ROOT / "tests/shipped")
+    return [Job(f"shipped/{what}", [script, what], is_isolated=False) for what in ("release", "package")]
 
 
 def trial_source(path: Path) -> str:

@@ -20,7 +20,7 @@ class Job:
     command: list[str]
     directory: Path = ROOT
     environment: dict[str, str] = field(default_factory=dict)
-    # Runs as root, under tests/isolated. Only the linters don't.
+    # Runs as root, under tests/isolated. Only the linters and the shipped builds don't.
     is_isolated: bool = True
     # Names from `prepare.STEPS`, or `release COMMIT`.
     needs: set[str] = field(default_factory=set)

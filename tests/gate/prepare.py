@@ -16,9 +16,9 @@ STEPS = {
     "older glibc": "tests/older-glibc target/older-glibc",
     # The tests look for these here, since `sudo` resets the path.
     "suites": "cargo install --locked --quiet --root target/suites pjdfstest@0.2.2 fsx@0.3.2",
-    # In a directory of its own, or it would wait for the main build's lock.
-    "python": "python3 -m venv target/python && CARGO_TARGET_DIR=$PWD/target/python-build CARGO_PROFILE_DEV_DEBUG=false"
-    " MATURIN_PEP517_ARGS='--profile dev' target/python/bin/pip install --quiet './python[test]'",
+    # As users build it. Its dependencies have other features than the program's, so it gets a directory of its own.
+    "python": "python3 -m venv target/python"
+    " && CARGO_TARGET_DIR=$PWD/target/python-build target/python/bin/pip install --quiet './python[test]'",
     "linters": "python3 -m venv target/linters && target/linters/bin/pip install --quiet -r tests/gate/linters.txt",
     "true release": "cargo build --locked --release",
     "next release": "tests/build-release next",
