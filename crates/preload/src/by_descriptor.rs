@@ -111,6 +111,18 @@ pub fn list_xattrs(fd: usize) -> Answer {
     })
 }
 
+/// A leased file has no ACL: none is inherited where names are leased, and setting one ends its lease.
+pub fn names_acl(name: usize) -> bool {
+    memory::string(name) == Some(b"system.posix_acl_access")
+}
+
+/// `rsync -A` asks for the ACL of each file that it has made.
+pub fn get_xattr(fd: usize, name: usize) -> Answer {
+    with(fd, |link, descriptor| {
+        link.confirm(descriptor.slot).filter(|()| names_acl(name)).map(|()| fail(rustix::io::Errno::NODATA))
+    })
+}
+
 pub fn is_terminal(fd: usize) -> Answer {
     with(fd, |_, _| Some(fail(Errno::NOTTY))).map(|_| 0)
 }

@@ -259,6 +259,15 @@ pub fn stat(from: usize, path: usize, result: usize, flags: usize) -> Answer {
     }
 }
 
+pub fn get_xattr(path: usize, name: usize) -> Answer {
+    if !by_descriptor::names_acl(name) {
+        return pass(libc::AT_FDCWD as usize, path);
+    }
+    leased((libc::AT_FDCWD as usize, path), false, |home, place| {
+        home.on_file(place, |_, _| Some(fail(Errno::NODATA)))
+    })
+}
+
 pub fn list_xattrs(path: usize) -> Answer {
     leased((libc::AT_FDCWD as usize, path), false, |home, place| {
         home.on_file(place, |link, slot| link.list_xattrs(slot))

@@ -44,6 +44,7 @@ hooks! {
     setxattr => |a| set_xattr(libc::SYS_setxattr, a);
     lsetxattr => |a| set_xattr(libc::SYS_lsetxattr, a);
     removexattr lremovexattr => |a| at::remove_xattr(a[0], a[1]);
+    getxattr lgetxattr => |a| at::get_xattr(a[0], a[1]);
     listxattr llistxattr => |a| at::list_xattrs(a[0]);
     chmod lchmod => |a| at::change(CWD, a[0], 0, || on::chmod_call(a[1]));
     fchmodat => |a| at::change(a[0], a[1], a[3], || on::chmod_call(a[2]));
@@ -56,6 +57,7 @@ hooks! {
     fstat fstat64 => |a| on::stat(a[0], a[1]);
     __fxstat __fxstat64 => |a| on::stat(a[1], a[2]);
     fsetxattr => |a| on::change(a[0], || on::xattr_call(a));
+    fgetxattr => |a| on::get_xattr(a[0], a[1]);
     flistxattr => |a| on::list_xattrs(a[0]);
     fchmod => |a| on::change(a[0], || on::chmod_call(a[1]));
     fchown => |a| on::change(a[0], || on::chown_call(a[1], a[2]));
@@ -69,7 +71,7 @@ hooks! {
     read __read __read_chk pread pread64 __pread64 __pread_chk __pread64_chk readv preadv preadv64 preadv2 preadv64v2
     writev pwritev pwritev64 pwritev2 pwritev64v2 dprintf vdprintf __dprintf_chk __vdprintf_chk vmsplice
     dup fsync fdatasync syncfs sync_file_range ftruncate ftruncate64 fallocate fallocate64 readahead
-    flock lockf lockf64 fgetxattr fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
+    flock lockf lockf64 fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
     fchdir getdents64 open_by_handle_at tcgetattr tcsetattr tcgetpgrp
     send sendto recv recvfrom getsockname getpeername getsockopt => |a| real(a[0]);
     posix_fallocate posix_fallocate64 posix_fadvise posix_fadvise64 fdopen fdopendir ttyname ttyname_r
@@ -93,7 +95,7 @@ hooks! {
 
     // What may reach a descriptor by a path.
     access eaccess euidaccess readlink __readlink_chk realpath __realpath_chk canonicalize_file_name truncate truncate64
-    pathconf link getxattr lgetxattr utime utimes lutimes statfs statfs64 statvfs statvfs64
+    pathconf link utime utimes lutimes statfs statfs64 statvfs statvfs64
     opendir scandir scandir64 chdir => |a| at::pass(CWD, a[0]).and(None);
     statx faccessat readlinkat __readlinkat_chk futimesat name_to_handle_at mkfifoat
         => |a| at::pass(a[0], a[1]);
