@@ -11,6 +11,7 @@ but needs the cluster's configuration file and keys.
 
 from ._changes import Change
 from ._contents import Contents
+from ._copy import Copied, CopyError
 from ._mount import Backup, Mount
 from ._native import Changes, QueryError, Search, __version__
 from ._node import Node
@@ -18,4 +19,4 @@ from ._table import Table
 from ._values import Tags, Value
 from ._volume import CheckReport, Moved, Quota, Snapshot, Usage, Volume
 
-__all__ = ["Backup", "Change", "Changes", "CheckReport", "Contents", "Mount", "Moved", "Node", "QueryError", "Quota", "Search", "Snapshot", "Table", "Tags", "Usage", "Value", "Volume", "__version__"]
+__all__ = ["Backup", "Change", "Changes", "CheckReport", "Contents", "Copied", "CopyError", "Mount", "Moved", "Node", "QueryError", "Quota", "Search", "Snapshot", "Table", "Tags", "Usage", "Value", "Volume", "__version__"]

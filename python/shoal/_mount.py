@@ -8,9 +8,10 @@ import select
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from . import _native
+from ._copy import Copied, copied
 from ._values import Tags
 from ._volume import AnyPath, Volume
 
@@ -180,6 +181,28 @@ class Mount(Volume[Path]):
         """Makes an ordinary directory equal to a fresh snapshot of this one, as `shoal backup` does. Only root may."""
         top = self._hold()
         return Backup(*_native.backup(top.tried_path(), dest, jobs, quick, repair))
+
+    def copy(
+        self,
+        source: AnyPath,
+        dest: AnyPath = ".",
+        *,
+        tags: AnyPath | None = None,
+        decimal: Literal["comma", "point"] | None = None,
+        verbatim: bool = False,
+        part: tuple[int, int] | None = None,
+        dry_run: bool = False,
+        verify: bool = False,
+        rate: int | None = None,
+        jobs: int | None = None,
+    ) -> Copied:
+        """Makes `dest`, beneath this directory, hold all that is beneath `source`, and syncs, as `shoal copy` does.
+
+        `part` is (K, N), and `rate` is in bytes a second. If some files can't be copied the rest are, and it raises `CopyError`.
+        """
+        given = {"tags": tags, "decimal": decimal, "verbatim": verbatim, "part": part, "dry_run": dry_run, "verify": verify, "rate": rate, "jobs": jobs}
+        with self._at(dest) as place:
+            return copied(*_native.copy(source, place, dict(given)))
 
     def sync(self) -> None:
         top = self._hold()

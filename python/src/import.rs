@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pyo3::prelude::*;
@@ -31,16 +31,8 @@ pub fn import_tags(
     decimal: Option<&str>,
     verbatim: bool,
 ) -> PyResult<usize> {
-    let cells = match (decimal, verbatim) {
-        (None, false) => Cells::BySeparator,
-        (None, true) => Cells::Verbatim,
-        (Some("comma"), false) => Cells::DecimalComma,
-        (Some("point"), false) => Cells::DecimalPoint,
-        _ => return Err(value_error("`decimal` is 'comma' or 'point', and doesn't go with `verbatim`")),
-    };
-    let source = py.detach(|| File::open(&manifest));
-    let source =
-        source.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", manifest.display())))?;
+    let cells = cells(decimal, verbatim)?;
+    let source = open_manifest(py, &manifest)?;
     let import = py.detach(|| Import::open(source, cells)).map_err(|error| raise(error, Pass::Check))?;
     match volume {
         Volume::Mount(dir) => {
@@ -52,6 +44,20 @@ pub fn import_tags(
             in_background(py, joined.node.env(), Default::default(), apply(joined.clone(), rows))
         }),
     }
+}
+
+pub fn cells(decimal: Option<&str>, verbatim: bool) -> PyResult<Cells> {
+    Ok(match (decimal, verbatim) {
+        (None, false) => Cells::BySeparator,
+        (None, true) => Cells::Verbatim,
+        (Some("comma"), false) => Cells::DecimalComma,
+        (Some("point"), false) => Cells::DecimalPoint,
+        _ => return Err(value_error("`decimal` is 'comma' or 'point', and doesn't go with `verbatim`")),
+    })
+}
+
+pub fn open_manifest(py: Python, path: &Path) -> io::Result<File> {
+    py.detach(|| File::open(path)).map_err(shoal_files::about(path))
 }
 
 fn run(
@@ -95,7 +101,7 @@ async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<usize, Error> {
     Ok(files)
 }
 
-fn raise(error: Error, pass: Pass) -> PyErr {
+pub fn raise(error: Error, pass: Pass) -> PyErr {
     let message = if pass == Pass::Tag { format!("{PARTLY_DONE}: {error}") } else { error.to_string() };
     match error {
         Error::NoHeader | Error::Row { .. } => value_error(message),

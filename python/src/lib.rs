@@ -8,6 +8,7 @@ mod batches;
 mod changes;
 mod cold;
 mod conveyor;
+mod copy;
 mod errors;
 mod exit;
 mod fork;
@@ -34,6 +35,7 @@ mod _native {
         changes::Changes,
         cold::move_data,
         conveyor::Conveyor,
+        copy::copy,
         errors::QueryError,
         import::import_tags,
         library::Library,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use shoal_env::{Env, Lane};
+use shoal_files::Progress;
 
 /// How often we look for signals.
 const TICK: Duration = Duration::from_millis(50);
@@ -68,5 +69,23 @@ pub fn finish<T: Send + 'static>(
     match future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
         Poll::Ready(output) => Ok(output),
         Poll::Pending => in_background(py, env, Default::default(), future),
+    }
+}
+
+/// Runs `work` in a thread of its own. A signal's exception is raised at once, and `progress` tells the thread to stop.
+pub fn in_thread<T: Send + 'static>(
+    py: Python,
+    progress: Progress,
+    work: impl FnOnce(&Progress) -> PyResult<T> + Send + 'static,
+) -> PyResult<T> {
+    let (progress, (sender, mut receiver)) =
+        (std::sync::Arc::new(progress), std::sync::mpsc::sync_channel(1));
+    let shared = progress.clone();
+    std::thread::Builder::new().spawn(move || _ = sender.send(work(&shared)))?;
+    loop {
+        match receive(py, &mut receiver) {
+            Some(outcome) => return outcome,
+            None => py.check_signals().inspect_err(|_| progress.cancel())?,
+        }
     }
 }

@@ -27,7 +27,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 pub use shoal_files::Progress;
-use shoal_files::tree;
+use shoal_files::{about, tree};
 
 use crate::marker::Marker;
 use crate::run::Backup;
@@ -72,10 +72,6 @@ fn back_up(source: &Source, dest: &Path, options: &Options, progress: &Progress)
     staging.remove()?;
     copy.top()?.take_attributes_of(&source.tree(&snapshot)?.top()?)?;
     copy.top()?.sync().map(|()| snapshot)
-}
-
-fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 fn open_destination(dest: &Path, source: &Source) -> io::Result<Tree> {

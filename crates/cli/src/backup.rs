@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -39,16 +38,10 @@ impl Backup {
     pub fn run(self) -> Result<()> {
         let Self { mount, dest, jobs, quick, repair, json } = self;
         let progress = Progress::default();
-        let outcome = std::thread::scope(|scope| {
-            let bar = Bar::of_files("Backing up", None);
-            let work = scope
-                .spawn(|| shoal_backup::backup(&mount, &dest, &Options { jobs, quick, repair }, &progress));
-            while !work.is_finished() {
-                bar.reach(progress.seen.load(Relaxed) as usize);
-                std::thread::sleep(Duration::from_millis(20));
-            }
-            work.join().expect("a panic ends the process")
-        });
+        let bar = Bar::of_files("Backing up", None);
+        let work = || shoal_backup::backup(&mount, &dest, &Options { jobs, quick, repair }, &progress);
+        let outcome = Bar::following(|| bar.reach(progress.seen.load(Relaxed) as usize), work);
+        drop(bar);
         let snapshot = outcome.map_err(|error| {
             Exit::with(if error.kind() == ErrorKind::WouldBlock { Exit::RETRY } else { Exit::FAILED }, error)
         })?;

@@ -14,6 +14,7 @@ mod check;
 mod claim;
 mod cold;
 mod compact;
+mod copy;
 mod daemon;
 mod disks;
 mod du;
@@ -95,6 +96,8 @@ enum Command {
     Down(local::Down),
     /// Run a program so that it makes new files faster, and exit as it does
     Run(run::Run),
+    /// Copy a tree onto a mount, or whatever of it is lacking or has changed
+    Copy(copy::Copy),
     /// Print the files that have the given tags, or match a query
     Search(search::Search),
     /// Print the paths of the files with these inode numbers
@@ -195,6 +198,7 @@ impl Command {
             Command::Restart(restart) => restart.run(),
             Command::Down(down) => down.run(),
             Command::Run(run) => run.run(),
+            Command::Copy(copy) => copy.run(),
             Command::Search(search) => search.run(),
             Command::Paths(paths) => paths.run(),
             Command::Tag(tag) => tag.run(),

@@ -82,6 +82,24 @@ impl Bar {
         Self(bar)
     }
 
+    /// Runs `work` in a thread, and calls `show` now and then until it is over.
+    pub fn following<T: Send>(show: impl Fn(), work: impl FnOnce() -> T + Send) -> T {
+        let (sender, outcome) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(move || _ = sender.send(work()));
+            loop {
+                match outcome.recv_timeout(TICK) {
+                    Err(RecvTimeoutError::Timeout) => show(),
+                    outcome => break outcome.expect("a panic ends the process"),
+                }
+            }
+        })
+    }
+
+    pub fn describe(&self, doing: String) {
+        self.0.set_message(doing);
+    }
+
     pub fn advance(&self, steps: usize) {
         self.0.inc(steps as u64);
     }

@@ -12,11 +12,11 @@ use rustix::fs::{AtFlags, CWD, IFlags, Timespec, Timestamps, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::limits::{MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 
-use crate::tree::Entry;
+use crate::tree::{Entry, Time};
 
 /// On the top of a backup. It describes that directory, and no copy of it.
 pub const BACKUP_MARKER: &str = "trusted.shoal.backup";
-const ACL: &[u8] = b"system.posix_acl_access";
+pub const ACL: &[u8] = b"system.posix_acl_access";
 /// Stands for the immutable flag, which would keep the copy from being moved, replaced or removed.
 const IMMUTABLE: &[u8] = b"trusted.shoal.immutable";
 /// The destination has its own. XFS shows each ACL a second time, in its own form.
@@ -25,19 +25,76 @@ const UNCOPIED_XATTRS: [&[u8]; 4] =
 /// For the longest attribute, and what a file system sets aside while it stores one.
 const AMPLE_BYTES: u64 = 1 << 20;
 
-type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
+pub type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// All that a copy is given, apart from its contents.
+#[derive(Clone)]
+pub struct Attributes {
+    /// The twelve permission bits.
+    pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub atime: Time,
+    pub mtime: Time,
+    pub xattrs: Xattrs,
+}
+
+impl Attributes {
+    pub fn new(
+        mode: u32,
+        (uid, gid): (u32, u32),
+        [atime, mtime]: [Time; 2],
+        xattrs: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+    ) -> Self {
+        let xattrs = xattrs.into_iter().filter(|(name, _)| !UNCOPIED_XATTRS.contains(&&name[..])).collect();
+        Self { mode: mode & 0o7777, uid, gid, atime, mtime, xattrs }
+    }
+
+    pub fn has_access_of(&self, other: &Self) -> bool {
+        (self.mode, self.uid, self.gid, self.xattrs.get(ACL))
+            == (other.mode, other.uid, other.gid, other.xattrs.get(ACL))
+    }
+
+    pub fn allow_owner_all(&mut self) {
+        /// In an ACL the owner's entry is the first, and its permissions follow a version and a tag.
+        const OWNER_PERMISSIONS: usize = 6;
+        self.mode |= 0o700;
+        if let Some(permissions) = self.xattrs.get_mut(ACL).and_then(|acl| acl.get_mut(OWNER_PERMISSIONS)) {
+            *permissions = 7;
+        }
+    }
+}
 
 impl Entry {
     pub fn xattr(&self, name: &[u8]) -> rustix::io::Result<Vec<u8>> {
-        read_xattrs(MAX_XATTR_VALUE, |value| rustix::fs::getxattr(self.path(), name, spare_capacity(value)))
+        read_xattrs(MAX_XATTR_VALUE, |value| match self.is_open {
+            true => rustix::fs::fgetxattr(self.file(), name, spare_capacity(value)),
+            false => rustix::fs::getxattr(self.path(), name, spare_capacity(value)),
+        })
     }
 
     fn xattrs(&self) -> io::Result<Xattrs> {
-        let names =
-            read_xattrs(MAX_XATTR_NAMES, |names| rustix::fs::listxattr(self.path(), spare_capacity(names)))?;
+        let names = read_xattrs(MAX_XATTR_NAMES, |names| match self.is_open {
+            true => rustix::fs::flistxattr(self.file(), spare_capacity(names)),
+            false => rustix::fs::listxattr(self.path(), spare_capacity(names)),
+        });
+        let names = if names == Err(Errno::NOTSUP) { Vec::new() } else { names? };
         let names =
             names.split(|byte| *byte == 0).filter(|name| !name.is_empty() && !UNCOPIED_XATTRS.contains(name));
-        names.map(|name| Ok((name.to_vec(), self.xattr(name)?))).collect()
+        // One may have been removed since it was listed.
+        let values =
+            names.map(|name| (name, self.xattr(name))).filter(|(_, value)| *value != Err(Errno::NODATA));
+        values.map(|(name, value)| Ok((name.to_vec(), value?))).collect()
+    }
+
+    pub fn attributes(&self) -> io::Result<Attributes> {
+        self.xattrs().map(|xattrs| self.attributes_with(xattrs))
+    }
+
+    fn attributes_with(&self, xattrs: Xattrs) -> Attributes {
+        let (status, mtime) = (&self.status, self.mtime());
+        let (mode, atime) = (status.mode() & 0o7777, (status.atime(), status.atime_nsec()));
+        Attributes { mode, uid: status.uid(), gid: status.gid(), atime, mtime, xattrs }
     }
 
     /// `None` if its file system shows none, as in a snapshot of a mount that has yet to be upgraded.
@@ -130,31 +187,50 @@ impl Entry {
         rustix::fs::statvfs(self.path()).is_ok_and(|it| it.f_bfree.saturating_mul(it.f_frsize) >= AMPLE_BYTES)
     }
 
-    /// To all but root.
+    /// To all but root, or the other user who runs this.
     pub fn close(&self) -> io::Result<()> {
         if self.status.is_symlink() {
             return Ok(());
         }
         // Its owner could open it again, and root's group must not gain its group's rights.
-        chown(self.path(), Some(0), None)?;
-        fs::set_permissions(self.path(), Permissions::from_mode(0o000))
+        let user = rustix::process::geteuid();
+        chown(self.path(), Some(user.as_raw()), None)?;
+        fs::set_permissions(self.path(), Permissions::from_mode(if user.is_root() { 0o000 } else { 0o700 }))
+    }
+
+    /// Reads them back too, since the destination may be any file system.
+    pub fn take_attributes_of(&self, original: &Entry) -> io::Result<()> {
+        let wanted = original.attributes_with(original.wanted_xattrs()?);
+        self.take_attributes(&wanted)?;
+        let lacked = self.refreshed()?.lacked_of(original, &wanted.xattrs)?;
+        lacked
+            .map_or(Ok(()), |what| Err(io::Error::other(format!("the destination doesn't keep its {what}"))))
     }
 
     /// In this order, since a new owner clears capabilities and set-ID bits, and the `mtime` shows that a file is finished.
     /// If its ACL can't be set it stays closed. Any other attribute that can't doesn't hold up the rest.
-    pub fn take_attributes_of(&self, original: &Entry) -> io::Result<()> {
-        let (path, status, wanted) = (&self.path(), &original.status, original.wanted_xattrs()?);
-        let before = self.refreshed()?;
-        if before.status.mode() & 0o7777 != 0 && before.access(&self.xattrs()?) != original.access(&wanted) {
+    pub fn take_attributes(&self, wanted: &Attributes) -> io::Result<()> {
+        let (path, is_root) = (&self.path(), rustix::process::geteuid().is_root());
+        let before = self.refreshed()?.attributes()?;
+        // Any other user needs permission to write, even to its own file.
+        if before.mode != 0 && !before.has_access_of(wanted) || !is_root && before.mode & 0o600 != 0o600 {
             self.close()?;
         }
-        chown(path, Some(status.uid()), Some(status.gid()))?;
+        chown(path, Some(wanted.uid), Some(wanted.gid))?;
         // All that differ go first, since old and new values may not fit side by side.
-        for (name, _) in self.xattrs()?.iter().filter(|(name, value)| wanted.get(*name) != Some(value)) {
-            rustix::fs::removexattr(path, &name[..])?;
+        for (name, _) in self.xattrs()?.iter().filter(|(name, value)| wanted.xattrs.get(*name) != Some(value))
+        {
+            match rustix::fs::removexattr(path, &name[..]) {
+                // Another part of a copy may be doing the same to this directory.
+                Err(Errno::NODATA) => {}
+                removed => removed?,
+            }
         }
         let mut outcome = Ok(());
-        for (name, value) in &wanted {
+        // An ACL may take that permission away.
+        let mut xattrs = Vec::from_iter(&wanted.xattrs);
+        xattrs.sort_by_key(|(name, _)| !is_root && *name == ACL);
+        for (name, value) in xattrs {
             let set = rustix::fs::setxattr(path, &name[..], value, XattrFlags::empty()).map_err(|errno| {
                 // That is also how ext4 says that one file's attributes are too long, which no removal mends.
                 let is_too_long = errno == Errno::NOSPC && self.has_room_left();
@@ -165,18 +241,21 @@ impl Entry {
             });
             if name == ACL { set? } else { outcome = outcome.and(set) }
         }
-        if !status.is_symlink() {
-            fs::set_permissions(path, status.permissions())?;
+        if !self.status.is_symlink() {
+            fs::set_permissions(path, Permissions::from_mode(wanted.mode))?;
         }
-        let times = Timestamps {
-            last_access: Timespec { tv_sec: status.atime(), tv_nsec: status.atime_nsec() },
-            last_modification: Timespec { tv_sec: status.mtime(), tv_nsec: status.mtime_nsec() },
-        };
-        rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?;
-        outcome?;
-        let lacked = self.refreshed()?.lacked_of(original, &wanted)?;
-        lacked
-            .map_or(Ok(()), |what| Err(io::Error::other(format!("the destination doesn't keep its {what}"))))
+        self.set_times([wanted.atime, wanted.mtime]).and(outcome)
+    }
+
+    /// Of access and modification.
+    pub fn set_times(&self, times: [Time; 2]) -> io::Result<()> {
+        let [last_access, last_modification] = times.map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
+        Ok(rustix::fs::utimensat(
+            CWD,
+            self.path(),
+            &Timestamps { last_access, last_modification },
+            AtFlags::empty(),
+        )?)
     }
 }
 

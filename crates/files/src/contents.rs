@@ -2,16 +2,21 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 
-use rustix::fs::{CWD, FileType, Mode, SeekFrom};
+use rustix::fs::{CWD, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 
 use crate::Progress;
-use crate::tree::{Entry, Place};
+use crate::tree::{Entry, Place, sparing_atime};
 
 const PIECE: u64 = 1 << 20;
+/// A file of this size is read by a second thread, so many pieces ahead of the one that is being written.
+const READ_AHEAD_FROM: u64 = 8 * PIECE;
+const PIECES_AHEAD: usize = 2;
 /// No smaller file is asked where its holes are.
 const SECTOR: u64 = shoal_format::limits::SECTOR;
 
@@ -30,14 +35,45 @@ impl Place {
         }
         if status.is_file() && status.size() > 0 {
             // Half of a file would only take the room that others need.
-            fill(&copy, original, progress).inspect_err(|_| _ = self.remove())?;
+            let filled = File::options()
+                .write(true)
+                .open(copy.path())
+                .and_then(|file| fill(&file, original, progress));
+            filled.inspect_err(|_| _ = self.remove())?;
         }
         progress.files.fetch_add(1, Relaxed);
+        Ok(copy)
+    }
+
+    /// A copy of a regular file, with no attributes yet. It is gone when it is closed, unless it has been linked.
+    pub fn create_unnamed(&self, original: &Entry, progress: &Progress) -> io::Result<Entry> {
+        let copy = self.open_unnamed()?;
+        if original.status.size() > 0 {
+            fill(copy.file(), original, progress)?;
+        }
         Ok(copy)
     }
 }
 
 impl Entry {
+    fn reader(&self) -> io::Result<File> {
+        sparing_atime(|flags| {
+            Ok(rustix::fs::open(self.path(), flags | OFlags::CLOEXEC, Mode::empty())?.into())
+        })
+    }
+
+    /// Of a regular file that is open. One that is compressed takes fewer blocks too.
+    pub fn has_holes(&self) -> bool {
+        let size = self.status.size();
+        self.status.blocks() * 512 < size && rustix::fs::seek(self.file(), SeekFrom::Hole(0)) != Ok(size)
+    }
+
+    /// Of a small regular file that is open.
+    pub fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut contents = vec![0; self.status.size() as usize];
+        self.file().read_exact_at(&mut contents, 0).map(|()| contents)
+    }
+
     /// The data of a regular file is compared too, unless `is_vouched_for` says that it needn't be.
     pub fn has_contents_of(
         &self,
@@ -52,7 +88,7 @@ impl Entry {
         } else if !self.status.is_file() || is_vouched_for() {
             return Ok(true);
         }
-        let files = [File::open(original.path())?, File::open(self.path())?];
+        let files = [original.reader()?, File::open(self.path())?];
         let is_in = |part, whole| is_data_in(part, self.status.size(), whole, progress);
         let has_holes = rustix::fs::seek(&files[0], SeekFrom::Hole(0)) != Ok(self.status.size());
         Ok(is_in(&files[0], &files[1])? && (!has_holes || is_in(&files[1], &files[0])?))
@@ -66,13 +102,12 @@ impl Entry {
     }
 }
 
-fn fill(copy: &Entry, original: &Entry, progress: &Progress) -> io::Result<()> {
-    let file = File::options().write(true).open(copy.path())?;
+fn fill(file: &File, original: &Entry, progress: &Progress) -> io::Result<()> {
     // A released file's holes read as data. Its sectors of zeros become holes, as they do when it is staged.
     let may_have_holes = original.status.blocks() * 512 < original.status.size();
     let is_data = |sector: &[u8]| !may_have_holes || sector.iter().any(|byte| *byte != 0);
-    each_piece(&File::open(original.path())?, original.status.size(), progress, |offset, piece| {
-        progress.bytes.fetch_add(piece.len() as u64, Relaxed);
+    each_piece(&original.reader()?, original.status.size(), progress, |offset, piece| {
+        progress.add_bytes(piece.len() as u64)?;
         let mut from = 0;
         for run in Vec::from_iter(piece.chunks(SECTOR as usize).map(is_data)).chunk_by(bool::eq) {
             let to = piece.len().min(from + run.len() * SECTOR as usize);
@@ -100,23 +135,67 @@ fn each_piece(
     progress: &Progress,
     mut visit: impl FnMut(u64, &[u8]) -> io::Result<bool>,
 ) -> io::Result<bool> {
-    let (mut offset, mut end, mut buffer) =
-        (0, if size <= SECTOR { size } else { 0 }, vec![0; size.min(PIECE) as usize]);
-    while offset < size {
-        progress.check_cancelled()?;
-        if offset == end {
-            offset = match rustix::fs::seek(file, SeekFrom::Data(offset)) {
-                Err(Errno::NXIO) => break,
+    let mut pieces = Pieces { file, size, offset: 0, end: if size <= SECTOR { size } else { 0 } };
+    let mut drain = |next: &mut dyn FnMut(Piece) -> io::Result<Option<Piece>>| {
+        let mut spare = Piece::default();
+        while let Some(piece) = next(spare)? {
+            progress.check_cancelled()?;
+            if !visit(piece.offset, &piece.buffer[piece.bytes.clone()])? {
+                return Ok(false);
+            }
+            spare = piece;
+        }
+        Ok(true)
+    };
+    std::thread::scope(|scope| {
+        let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        let read_ahead = move || asked.iter().try_for_each(|spare| answer.send(pieces.next(spare)));
+        if size < READ_AHEAD_FROM || std::thread::Builder::new().spawn_scoped(scope, read_ahead).is_err() {
+            return drain(&mut |spare| pieces.next(spare));
+        }
+        (0..PIECES_AHEAD).for_each(|_| _ = ask.send(Piece::default()));
+        drain(&mut |spare| {
+            _ = ask.send(spare);
+            answers.recv().expect("it answers each request")
+        })
+    })
+}
+
+#[derive(Default)]
+struct Piece {
+    offset: u64,
+    buffer: Vec<u8>,
+    /// They start at a page. Otherwise FUSE would split each write in two, in the middle of a sector.
+    bytes: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Pieces<'a> {
+    file: &'a File,
+    size: u64,
+    offset: u64,
+    /// Of the data that `offset` is in.
+    end: u64,
+}
+
+impl Pieces<'_> {
+    fn next(&mut self, Piece { mut buffer, .. }: Piece) -> io::Result<Option<Piece>> {
+        if self.offset == self.end && self.offset < self.size {
+            self.offset = match rustix::fs::seek(self.file, SeekFrom::Data(self.offset)) {
+                Err(Errno::NXIO) => return Ok(None),
                 found => found?,
             };
-            end = rustix::fs::seek(file, SeekFrom::Hole(offset))?;
+            self.end = rustix::fs::seek(self.file, SeekFrom::Hole(self.offset))?;
         }
-        let piece = &mut buffer[..end.min(size).saturating_sub(offset).min(PIECE) as usize];
-        file.read_exact_at(piece, offset)?;
-        if !visit(offset, piece)? {
-            return Ok(false);
+        if self.offset >= self.size {
+            return Ok(None);
         }
-        offset += piece.len() as u64;
+        let (offset, len) = (self.offset, self.end.min(self.size).saturating_sub(self.offset).min(PIECE));
+        buffer.resize((self.size.min(PIECE) + SECTOR) as usize, 0);
+        let start = buffer.as_ptr().addr().next_multiple_of(SECTOR as usize) - buffer.as_ptr().addr();
+        let bytes = start..start + len as usize;
+        self.file.read_exact_at(&mut buffer[bytes.clone()], offset)?;
+        self.offset += len;
+        Ok(Some(Piece { offset, buffer, bytes }))
     }
-    Ok(true)
 }

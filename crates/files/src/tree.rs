@@ -1,7 +1,7 @@
 //! Files beneath one directory, on either side.
 //!
-//! We are root, in directories that users own. So no path leads through a symbolic link or into another mount, and a
-//! file is changed only by its descriptor.
+//! We may be root, in directories that users own. So no path leads through a symbolic link, nor into another mount unless
+//! that is asked for, and a file is changed only by its descriptor.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use rayon::prelude::*;
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 
 /// The kernel takes no longer path at once.
@@ -25,12 +25,15 @@ const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 /// Seconds and nanoseconds.
 pub type Time = (i64, i64);
 
-pub struct Tree(File);
+pub struct Tree(File, ResolveFlags);
 
 /// A file of any type, and its status when it was found.
 pub struct Entry {
     file: File,
     pub status: Metadata,
+    /// Its descriptor isn't only a path, and so takes `fgetxattr` and the like.
+    pub(crate) is_open: bool,
+    how: ResolveFlags,
 }
 
 /// A name in a directory, whether or not a file has it.
@@ -87,12 +90,12 @@ fn found(opened: io::Result<Entry>) -> io::Result<Option<Entry>> {
     })
 }
 
-fn open_beneath(dir: &File, mut path: &[u8]) -> io::Result<Entry> {
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let how = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+fn open_beneath(dir: &File, mut path: &[u8], last: OFlags, how: ResolveFlags) -> io::Result<Entry> {
     let mut reached = None;
     loop {
         let piece = if path.len() > PATH_MAX { split(&path[..PATH_MAX]).0 } else { path };
+        let flags =
+            if piece.len() == path.len() { last } else { OFlags::PATH } | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = File::from(rustix::fs::openat2(
             reached.as_ref().unwrap_or(dir),
             piece,
@@ -102,14 +105,34 @@ fn open_beneath(dir: &File, mut path: &[u8]) -> io::Result<Entry> {
         )?);
         match path.get(piece.len() + 1..) {
             Some(rest) => (reached, path) = (Some(file), rest),
-            None => return Ok(Entry { status: file.metadata()?, file }),
+            None => return Ok(Entry { status: file.metadata()?, file, is_open: last != OFlags::PATH, how }),
         }
     }
 }
 
+/// Only a file's owner, or root, may read it and leave its time of access alone.
+pub(crate) fn sparing_atime<T>(open: impl Fn(OFlags) -> io::Result<T>) -> io::Result<T> {
+    unless(ErrorKind::PermissionDenied, open(OFlags::NOATIME))?.map_or_else(|| open(OFlags::RDONLY), Ok)
+}
+
 impl Tree {
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
+        let how = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        Ok(Self(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into(), how))
+    }
+
+    /// Lets paths lead into the mounts beneath it.
+    pub fn across_mounts(self) -> Self {
+        Self(self.0, self.1 - ResolveFlags::NO_XDEV)
+    }
+
+    pub fn file(&self) -> &File {
+        &self.0
+    }
+
+    /// Open for listing.
+    pub fn directory(&self, path: &[u8]) -> io::Result<Entry> {
+        sparing_atime(|flags| open_beneath(&self.0, path, flags | OFlags::DIRECTORY, self.1))
     }
 
     pub fn top(&self) -> io::Result<Entry> {
@@ -117,7 +140,7 @@ impl Tree {
     }
 
     pub fn at(&self, path: &[u8]) -> io::Result<Entry> {
-        open_beneath(&self.0, path)
+        open_beneath(&self.0, path, OFlags::PATH, self.1)
     }
 
     pub fn find(&self, path: &[u8]) -> io::Result<Option<Entry>> {
@@ -165,6 +188,26 @@ impl Place {
         self.dir.path().join(OsStr::from_bytes(&self.name))
     }
 
+    pub fn name(&self) -> &[u8] {
+        &self.name
+    }
+
+    pub fn sibling(&self, name: &[u8]) -> io::Result<Place> {
+        Ok(Place { dir: self.dir.refreshed()?, name: name.into() })
+    }
+
+    /// An empty file for this directory that has no name yet, and is open. Only its owner may use it.
+    pub(crate) fn open_unnamed(&self) -> io::Result<Entry> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::openat(&self.dir.file, ".", flags, Mode::RUSR | Mode::WUSR)?);
+        Ok(Entry { status: file.metadata()?, file, is_open: true, how: self.dir.how })
+    }
+
+    /// Gives `file` this name, if that is free.
+    pub fn link(&self, file: &Entry) -> io::Result<()> {
+        Ok(rustix::fs::linkat(CWD, file.path(), &self.dir.file, &self.name[..], AtFlags::SYMLINK_FOLLOW)?)
+    }
+
     pub fn entry(&self) -> io::Result<Entry> {
         self.dir.child(&self.name)
     }
@@ -197,7 +240,22 @@ impl Entry {
     }
 
     pub fn child(&self, name: &[u8]) -> io::Result<Entry> {
-        open_beneath(&self.file, name)
+        open_beneath(&self.file, name, OFlags::PATH, self.how)
+    }
+
+    /// For what was listed as a regular file or a directory. Its attributes and contents then take no further lookups.
+    pub fn open_child(&self, name: &[u8]) -> io::Result<Entry> {
+        sparing_atime(|flags| {
+            open_beneath(&self.file, name, flags | OFlags::NONBLOCK | OFlags::NOCTTY, self.how)
+        })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn into_file(self) -> File {
+        self.file
     }
 
     pub fn names(&self) -> io::Result<BTreeSet<Vec<u8>>> {
@@ -230,7 +288,7 @@ impl Entry {
 
     /// The same file, with its present status.
     pub fn refreshed(&self) -> io::Result<Entry> {
-        Ok(Entry { status: self.file.metadata()?, file: self.file.try_clone()? })
+        Ok(Entry { status: self.file.metadata()?, file: self.file.try_clone()?, ..*self })
     }
 
     /// Links and special files can't be opened, and are saved with their directories.

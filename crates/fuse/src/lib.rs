@@ -47,6 +47,7 @@ use crate::coherence::open_files::OpenFiles;
 use crate::dispatch::linger::Linger;
 pub use crate::dispatch::negotiate;
 use crate::dispatch::{Requests, Terms};
+pub use crate::ioctl::whole_files::{MAX_WHOLE_FILE, WholeFiles};
 pub use crate::ioctl::{
     HeldSnapshot, change_quota, changes, counts, du, paths_of, prune, query, query_after, quotas, release,
     retag, search, stage, stage_file, status,

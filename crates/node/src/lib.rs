@@ -54,9 +54,9 @@ pub use crate::kernel_cache::{Cached, OuterCache, Revocation, Side};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{disks, order, revoke_key, status};
 pub use crate::ops::{
-    Actor, Attr, Caller, Change, Credentials, Existing, InPlace, KeptLock, Listing, NFS_MARKER, New, Owner,
-    Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr, SetTime, Tagger, Told, Turn,
-    Usage, Whence, Whereabouts, WriteBack, Writer, Written,
+    Actor, Attr, Caller, Change, Credentials, Description, Existing, Importer, InPlace, KeptLock, Listing,
+    NFS_MARKER, Named, New, Owner, Permissions, Place, Powers, Reader, Rename, Retag, SMB_MARKER, SetAttr,
+    SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WholeFile, WriteBack, Writer, Written,
 };
 pub use crate::quotas::ListedQuota;
 pub use crate::repair::unreachable::cut_off;

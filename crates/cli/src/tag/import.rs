@@ -24,6 +24,13 @@ pub struct Importing {
     /// The manifest, or `-` for standard input
     #[arg(value_name = "FILE.csv")]
     manifest: PathBuf,
+    #[command(flatten)]
+    spelling: Spelling,
+}
+
+// How a manifest's cells are read. A doc comment would become the help of each command that has these.
+#[derive(Args)]
+pub struct Spelling {
     /// The sign before a number's fraction. The other sign groups thousands
     #[arg(long, value_name = "SIGN")]
     decimal: Option<Decimal>,
@@ -46,18 +53,7 @@ impl Importing {
     }
 
     fn apply(&self, mount: &Mount) -> Result<()> {
-        let cells = match self.decimal {
-            Some(Decimal::Comma) => Cells::DecimalComma,
-            Some(Decimal::Point) => Cells::DecimalPoint,
-            None if self.verbatim => Cells::Verbatim,
-            None => Cells::BySeparator,
-        };
-        let source: Box<dyn Read> = if self.manifest == Path::new("-") {
-            Box::new(io::stdin())
-        } else {
-            Box::new(File::open(&self.manifest)?)
-        };
-        let mut import = Import::open(source, cells)?;
+        let mut import = Import::open(open_manifest(&self.manifest)?, self.spelling.cells())?;
         let (mut bar, mut pass, mut checked) = (Bar::of_files("Checking", None), Pass::Check, 0);
         while let Some(batch) = import.next_batch(&mount.prefixes)? {
             if std::mem::replace(&mut pass, batch.pass) != pass {
@@ -72,4 +68,20 @@ impl Importing {
         }
         Ok(())
     }
+}
+
+impl Spelling {
+    pub fn cells(&self) -> Cells {
+        match self.decimal {
+            Some(Decimal::Comma) => Cells::DecimalComma,
+            Some(Decimal::Point) => Cells::DecimalPoint,
+            None if self.verbatim => Cells::Verbatim,
+            None => Cells::BySeparator,
+        }
+    }
+}
+
+/// `-` is standard input.
+pub fn open_manifest(path: &Path) -> io::Result<Box<dyn Read + Send>> {
+    Ok(if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path)?) })
 }

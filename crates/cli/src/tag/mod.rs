@@ -7,7 +7,7 @@
 
 mod batches;
 mod bulk;
-mod import;
+pub mod import;
 mod words;
 
 use std::collections::btree_map::Entry;

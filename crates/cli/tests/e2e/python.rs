@@ -66,6 +66,11 @@ fn backup() {
 }
 
 #[test]
+fn copy() {
+    run("copy", "");
+}
+
+#[test]
 fn totals() {
     run("totals", NO_TIMED_COMMITS);
 }

@@ -64,6 +64,11 @@ impl Thread {
         numbers(&self.read("status"), "Uid:")?.get(3).copied()
     }
 
+    /// False if it can't be seen from here.
+    pub fn may_gain_privileges(self) -> bool {
+        numbers(&self.read("status"), "NoNewPrivs:").is_some_and(|it| it == [0])
+    }
+
     /// The number by which it knows itself, in its own PID namespace.
     pub fn own_number(self) -> Option<u32> {
         let status = self.read("status");

@@ -60,6 +60,12 @@ impl Asker {
         Ok(Tagger { caller: Caller { reads_everything, ..caller }, writes_everything })
     }
 
+    /// Whether Landlock or seccomp may limit it, which only the kernel can judge. To use either, a process without
+    /// `CAP_SYS_ADMIN` must first give up new privileges.
+    pub fn may_be_sandboxed(self) -> bool {
+        !Thread(self.thread).may_gain_privileges()
+    }
+
     fn without_capabilities(self) -> Option<Caller> {
         let groups = Thread(self.thread).groups()?.into_iter().chain(self.gid).collect();
         Some(Caller { uid: self.uid, groups, reads_everything: false, ..Caller::ROOT })

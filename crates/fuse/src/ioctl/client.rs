@@ -64,7 +64,7 @@ impl Client {
         Self::ask_at(open_for_chore(mount)?, ask)
     }
 
-    fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
+    pub(super) fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
         ask.needs().check_own_mount(&dir)?;
         let mut client = Self { delay: Delay::default(), dir, unread: Bytes::new(), protocol: 0 };
         for protocol in PROTOCOLS.rev() {

@@ -16,6 +16,7 @@ mod hold;
 mod mount_crossings;
 mod permissions;
 mod serve;
+pub mod whole_files;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,8 @@ enum Ask {
     /// A user's, or else the directory's.
     ChangeQuota(Option<u32>, shoal_node::LimitChange),
     Cold(cold::Request),
+    /// Since protocol 18.
+    WholeFiles(whole_files::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,6 +117,7 @@ enum Told {
     AmountsAndShut(shoal_node::ByUser, u64),
     /// For each path, the file whose tags were changed, if any. Since protocol 17, in place of `Skipped`.
     Retagged(Vec<Option<Ino>>),
+    WholeFiles(whole_files::Answer),
 }
 
 impl Told {

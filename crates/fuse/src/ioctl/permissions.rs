@@ -26,7 +26,7 @@ impl Ask {
             }
             Self::Status | Self::Du | Self::Quotas => (None, false),
             // It is refused unless the very mount that it came by is writable (`covers`).
-            Self::Retag { .. } => (None, false),
+            Self::Retag { .. } | Self::WholeFiles(_) => (None, false),
             Self::Hold => (Some(Error::NotAdministrator), false),
             Self::ChangeQuota(..) => (Some(quota::Problem::NotRoot.into()), true),
             Self::Cold(cold::Request::Stage(_)) => (None, true),

@@ -12,7 +12,7 @@ use shoal_format::quota::Subject;
 use shoal_format::release::{PROTOCOLS, speaking};
 use shoal_format::status::Status;
 use shoal_format::{Ino, codec};
-use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
+use shoal_node::{Caller, Error, Importer, Node, Query, Retag, Search, Tagger};
 
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, split_protocol, wrap};
 use crate::caller::identity::Asker;
@@ -124,25 +124,31 @@ async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<T
 /// a thread of its own, which ends with the conversation. It is started from that one, to inherit its ordinary priority.
 ///
 /// The thread notices that end only when it next waits. So it has a `seat` of its own, or a user could pile them up.
+async fn in_own_thread<T: Send + 'static>(
+    seat: Seat,
+    batch: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Result<T, Error> {
+    let (work, outcome) = FutureExt::remote_handle(async move {
+        let _seat = seat;
+        batch.await
+    });
+    let thread = std::thread::Builder::new().name("batch".into());
+    thread.spawn(move || futures::executor::block_on(work)).map_err(|_| Error::Retry)?;
+    outcome.await
+}
+
 async fn retag(
     node: Node,
-    seat: Seat,
     top: Ino,
     paths: Bytes,
     retags: Vec<Retag>,
     by: Tagger,
     protocol: u32,
 ) -> Result<Told, Error> {
-    let (work, outcomes) = FutureExt::remote_handle(async move {
-        let _seat = seat;
-        let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
-        let outcomes = node.retag_each_path(top, &paths, &Vec::from_iter(&retags), &by).await?;
-        // On some mounts no later `syncfs` would. Beside a batch, a commit costs little.
-        node.commit_now().await.map(|()| outcomes)
-    });
-    let thread = std::thread::Builder::new().name("retag".into());
-    thread.spawn(move || futures::executor::block_on(work)).map_err(|_| Error::Retry)?;
-    let outcomes = outcomes.await?;
+    let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
+    let outcomes = node.retag_each_path(top, &paths, &Vec::from_iter(&retags), &by).await?;
+    // On some mounts no later `syncfs` would. Beside a batch, a commit costs little.
+    node.commit_now().await?;
     if protocol >= 17 {
         return Ok(Told::Retagged(outcomes.into_iter().map(Result::ok).collect()));
     }
@@ -262,15 +268,21 @@ impl Conversation {
                     return Err(Error::Invalid("too many paths"));
                 }
                 let by = tagger(node, asker, top, device).await?;
-                let work = retag(
-                    node.clone(),
-                    mounted.seats.take(asker)?,
-                    split_top(top)?.1,
-                    paths,
-                    retags,
-                    by,
-                    self.protocol,
-                );
+                let work = retag(node.clone(), split_top(top)?.1, paths, retags, by, self.protocol);
+                let work = in_own_thread(mounted.seats.take(asker)?, work);
+                self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
+            }
+            // A snapshot's files have other numbers, and a mount for NFS shows other modes.
+            Ask::WholeFiles(_)
+                if Prefix::split(top).1 != top || mounted.terms.options.nfs || asker.may_be_sandboxed() =>
+            {
+                return Err(Error::NotPermitted);
+            }
+            Ask::WholeFiles(request) => {
+                self.is_change = request.is_change();
+                let is_root = asker.is_root() && asker.may_see_trusted_attributes();
+                let by = Importer { rights: tagger(node, asker, top, device).await?, is_root };
+                let work = in_own_thread(mounted.seats.take(asker)?, request.answer(node.clone(), top, by));
                 self.slow = Some(Slow::start(node, Lane::Bulk, self.protocol, stream::once(work)));
             }
             Ask::Changes(query) => {

@@ -9,6 +9,7 @@ pub mod changes;
 pub mod fill;
 pub mod name_filter;
 pub mod read_with_lock;
+pub mod viewer;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};

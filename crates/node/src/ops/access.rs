@@ -28,6 +28,18 @@ pub fn is_acl(name: &[u8]) -> bool {
     name == ACCESS_ACL || name == DEFAULT_ACL
 }
 
+/// Whether Linux would take it. An ACL that comes through a kernel needs no such check.
+pub fn is_valid_acl(bytes: &[u8]) -> bool {
+    let Ok(acl) = Acl::decode(bytes) else { return false };
+    let is_named = |rule: &Rule| [USER, GROUP].contains(&rule.class);
+    let is_known = |rule: &Rule| match rule.class {
+        USER | GROUP => rule.id != u32::MAX && acl.find(MASK).is_some(),
+        class => [OWNER, OWNING_GROUP, MASK, OTHER].contains(&class),
+    };
+    acl.0.iter().all(is_known)
+        && acl.0.is_sorted_by(|a, b| a.class < b.class || a.class == b.class && is_named(a))
+}
+
 #[derive(Clone, Copy)]
 struct Rule {
     class: u16,

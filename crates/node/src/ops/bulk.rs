@@ -67,12 +67,12 @@ pub struct Tagger {
 impl Tagger {
     pub const ROOT: Tagger = Tagger { caller: Caller::ROOT, writes_everything: true };
 
-    fn check(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+    pub(super) fn check(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
         let may = self.caller.may(wanted, file, file.xattr(txn, ACCESS_ACL)?.as_deref());
         if may { Ok(()) } else { Err(Error::Denied.into()) }
     }
 
-    fn look_up(&self, txn: &mut Txn, Key { ino: dir, rest: name, .. }: &Key) -> Step<Entry> {
+    pub(super) fn look_up(&self, txn: &mut Txn, Key { ino: dir, rest: name, .. }: &Key) -> Step<Entry> {
         if !self.caller.reads_everything {
             txn.state.locks.expect_directory(*dir);
             let dir = File::load_dir(txn, *dir, Intent::Pass)?;
@@ -130,8 +130,13 @@ impl Core {
     }
 }
 
+/// Whether two inodes, in order, belong in one cluster.
+pub(super) fn are_near(a: &Key, b: &Key) -> bool {
+    b.ino.0 - a.ino.0 <= NEAR && range::group(a.ino).contains(b)
+}
+
 /// The keys that `wanted` has, sorted and each once, and for each of `wanted` its place among them.
-fn distinct<T: Ord + Copy>(wanted: &[T], key: impl Fn(T) -> Key) -> (Vec<Key>, Vec<usize>) {
+pub(super) fn distinct<T: Ord + Copy>(wanted: &[T], key: impl Fn(T) -> Key) -> (Vec<Key>, Vec<usize>) {
     let mut order = Vec::from_iter(0..wanted.len());
     order.sort_by_key(|at| wanted[*at]);
     let (mut keys, mut places) = (Vec::new(), vec![0; wanted.len()]);
@@ -183,7 +188,6 @@ impl Node {
         let xattrs: Vec<_> = retags.iter().map(|retag| retag.xattrs()).collect::<Result<_>>()?;
         let effect =
             if retags.iter().all(|retag| retag.set.is_empty()) { Effect::Deletes } else { Effect::Adds };
-        let are_near = |a: &Key, b: &Key| b.ino.0 - a.ino.0 <= NEAR && range::group(a.ino).contains(b);
         let mut changes = Vec::from_iter(
             files
                 .iter()
@@ -210,7 +214,7 @@ impl Node {
             .collect())
     }
 
-    async fn follow_all(&self, top: Ino, paths: &[&[u8]], by: &Tagger) -> Vec<Result<Ino>> {
+    pub(super) async fn follow_all(&self, top: Ino, paths: &[&[u8]], by: &Tagger) -> Vec<Result<Ino>> {
         let mut ends = vec![Ok(top); paths.len()];
         // For each path that goes on: its place, the directory that it has come to, and the rest of it.
         let mut going = Vec::from_iter(paths.iter().enumerate().map(|(at, path)| (at, top, *path)));

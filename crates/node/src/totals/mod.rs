@@ -41,6 +41,11 @@ impl Node {
         self.core.with(|state| state.link.late.clone()).filter(|(_, at)| *at > since).map(|(whom, _)| whom)
     }
 
+    /// Returns once every node has committed what it had done before the call.
+    pub async fn await_all_commits(&self) -> Result<()> {
+        self.core.ask_about_totals(Request::Beneath(Ino::ROOT)).await.map(drop)
+    }
+
     /// What the caller's `find` would count from `top`, each inode once, by owner. All that any node had done before the call
     /// is in it, synced or not.
     pub async fn du(&self, top: Ino, caller: Caller) -> Result<ByUser> {

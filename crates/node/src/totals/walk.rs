@@ -3,7 +3,6 @@
 //! It lists many directories at once, and reads their inodes in order. It stays in one view for as long as that lasts, and
 //! then goes on in the latest. So, like `find`, a long walk can miss a file that is moved meanwhile. It counts none twice.
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use roaring::RoaringTreemap;
 use shoal_disk::Error::Mismatch;
@@ -12,10 +11,10 @@ use shoal_format::inode::{ACCESS_ACL, Inode};
 use shoal_format::item::Entry;
 use shoal_format::key::range;
 use shoal_format::totals::{Amount, ByUser};
-use shoal_format::wire::{Call, Matching, Reply, View};
 use shoal_format::{Ino, Key, KeyRange, Kind, pieces};
-use shoal_tree::{Layers, Reach};
+use shoal_tree::Reach;
 
+use crate::items::viewer::Viewer;
 use crate::state::Core;
 use crate::{Caller, Error, Result};
 
@@ -25,9 +24,8 @@ const INODES_AT_ONCE: usize = 16 << 10;
 const MOST_FAILURES: u32 = INODES_AT_ONCE.ilog2();
 
 struct Walk<'a> {
-    core: &'a Core,
+    viewer: Viewer<'a>,
     caller: &'a Caller,
-    view: Option<View>,
     /// Recent ones.
     failures: u32,
     seen: RoaringTreemap,
@@ -58,11 +56,10 @@ pub async fn count_shut(core: &Core, dirs: Vec<Ino>, caller: &Caller) -> Result<
 }
 
 async fn walk<'a>(core: &'a Core, unread: Vec<Ino>, caller: &'a Caller, descends: bool) -> Result<Walk<'a>> {
-    let (view, failures, unlisted, found, shut) = Default::default();
+    let (failures, unlisted, found, shut) = Default::default();
     let mut walk = Walk {
-        core,
+        viewer: Viewer::new(core),
         caller,
-        view,
         failures,
         seen: unread.iter().map(|ino| ino.0).collect(),
         unread,
@@ -75,7 +72,7 @@ async fn walk<'a>(core: &'a Core, unread: Vec<Ino>, caller: &'a Caller, descends
         match if is_to_read { walk.read().await } else { walk.list().await } {
             Ok(()) => walk.failures = walk.failures.saturating_sub(1),
             Err(Error::Retry | Error::Disk(Mismatch(_))) if walk.failures < MOST_FAILURES => {
-                (walk.view, walk.failures) = (None, walk.failures + 1)
+                (walk.viewer, walk.failures) = (Viewer::new(core), walk.failures + 1)
             }
             Err(error) => return Err(error),
         }
@@ -90,9 +87,11 @@ impl Walk<'_> {
         let first = self.unlisted.len().saturating_sub((DIRECTORIES_AT_ONCE >> self.failures).max(1));
         let mut ranges = self.unlisted[first..].to_vec();
         ranges.sort_by_key(|names| names.start.ino);
-        let layers = self.locate(ranges.clone()).await?;
-        let (volume, reach) =
-            (&self.core.volume, if first == 0 { Reach::listing(&self.core.settings) } else { Reach::SCAN });
+        let layers = self.viewer.locate(ranges.clone()).await?;
+        let (volume, reach) = (
+            &self.viewer.core.volume,
+            if first == 0 { Reach::listing(&self.viewer.core.settings) } else { Reach::SCAN },
+        );
         let scans = Vec::from_iter(ranges.iter().map(|names| layers.scan_far(volume, names.clone(), reach)));
         let scanned = try_join_all(scans).await?;
 
@@ -112,7 +111,7 @@ impl Walk<'_> {
         let first = self.unread.len().saturating_sub(INODES_AT_ONCE >> self.failures);
         let keys = Vec::from_iter(self.unread[first..].iter().copied().map(Key::inode));
         let (mut found, mut dirs) = (ByUser::new(), Vec::new());
-        for (key, inode) in keys.iter().zip(self.get(&keys).await?) {
+        for (key, inode) in keys.iter().zip(self.viewer.get(&keys).await?) {
             let inode = inode.as_deref().map(Inode::decode).transpose()?;
             let Some(inode) = inode.as_ref().filter(|inode| inode.nlink > 0) else { continue };
             *found.entry(inode.uid).or_default() += Amount::of(inode);
@@ -134,28 +133,10 @@ impl Walk<'_> {
             // The first piece sorts last.
             let keys =
                 Vec::from_iter(pieces::later_keys(ino, ACCESS_ACL).chain([Key::xattr(ino, ACCESS_ACL)]));
-            let mut pieces = self.get(&keys).await?;
+            let mut pieces = self.viewer.get(&keys).await?;
             pieces.rotate_right(1);
             acl = pieces[0].is_some().then(|| pieces.into_iter().flatten().flatten().collect());
         }
         Ok(self.caller.may_enter(dir, acl.as_deref()))
-    }
-
-    /// The values of sorted keys.
-    async fn get(&mut self, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
-        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= Matching::NEAR);
-        let ranges = clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect();
-        Ok(self.locate(ranges).await?.get_many(&self.core.volume, keys).await?)
-    }
-
-    async fn locate(&mut self, ranges: Vec<KeyRange>) -> Result<Layers> {
-        match self.core.call(Call::Locate { ranges, view: self.view }).await? {
-            Reply::Located { view, shards, runs, leaves } => {
-                self.view = Some(view);
-                Ok(Layers { shards, runs, leaves })
-            }
-            Reply::Busy => Err(Error::Retry),
-            _ => Err(Error::unexpected()),
-        }
     }
 }
