@@ -30,14 +30,14 @@ def typed(values: list[str | None]) -> list[Any]:
 
 
 class Table(dict[str, list[Any]]):
-    """A list for each column, all of one length. A missing tag is None, and `@mtime` is as `st_mtime_ns`."""
+    """A list for each column, all of one length. A missing tag is None, and `@mtime` and `@ctime` are in nanoseconds."""
 
     def to_pandas(self) -> Any:
-        """A `pandas.DataFrame`, in which `@mtime` is a time in UTC."""
+        """A `pandas.DataFrame`, in which `@mtime` and `@ctime` are times in UTC."""
         pandas = import_module("pandas")
 
         def column(name: str, values: list[Any]) -> Any:
-            if name == "@mtime":
+            if name in ("@mtime", "@ctime"):
                 times, unit = _times(values)
                 return pandas.Series(times, dtype="int64").astype(f"datetime64[{unit}]").dt.tz_localize("UTC")
             if None in values and any(isinstance(value, int) for value in values):
@@ -54,7 +54,7 @@ class Table(dict[str, list[Any]]):
         arrow = import_module("pyarrow")
 
         def column(name: str, values: list[Any]) -> Any:
-            if name == "@mtime":
+            if name in ("@mtime", "@ctime"):
                 times, unit = _times(values)
                 return arrow.array(times, arrow.timestamp(unit, "UTC"))
             try:

@@ -124,7 +124,7 @@ class Volume(ABC, Generic[P]):
     ) -> Table:
         """A row for each file that `search` would give. Call `to_pandas` or `to_arrow` on it.
 
-        A column is `path`, `@size`, `@mtime`, `@uid`, `@type`, `@name`, `@offline`, `@inode` or a tag's key. Paths are relative.
+        A column is `path`, `@size`, `@mtime`, `@ctime`, `@uid`, `@gid`, `@type`, `@name`, `@offline`, `@inode` or a tag's key. Paths are relative.
         A tag whose values are all numbers becomes a column of numbers, unless `numbers` is false.
         """
         found = zip(columns, self._index().table(query, columns, self._under(under), limit, timeout), strict=True)

@@ -21,7 +21,7 @@ use crate::table::{Table, json_of};
 #[command(after_help = "A query joins conditions with and, or, not and parentheses:
   key=value   key='any bytes'   key=prefix*   key!=value   has key
   key<10   key>=-0.5   key=54.1..55.3   key=2024-03-01..2024-06   key>2024-03-01T12:00Z
-  @size>1M   @mtime<2020-01   @uid=1000   @type=f   @name=*.nc   @offline
+  @size>1M   @mtime<2020-01   @ctime>2024   @uid=1000   @gid=50   @type=f   @name=*.nc   @offline
 An argument that reads as a query, such as k=a*, is one, and --exact makes it a tag.
 Any other key=value is that tag, and may hold spaces.
 
@@ -44,7 +44,7 @@ pub struct Search {
     /// Print a header, and a row for each hit. What a spreadsheet would run as a formula gets a ' in front
     #[arg(long, conflicts_with_all = ["json", "null", "inodes", "count"])]
     csv: bool,
-    /// The columns of --csv, which this implies, or the fields of --json: path, @size, @mtime, @uid, @type, @name, @offline, @inode, or a tag's key
+    /// The columns of --csv, which this implies, or the fields of --json: path, @size, @mtime, @ctime, @uid, @gid, @type, @name, @offline, @inode, or a tag's key
     #[arg(long, value_name = "A,B,...", conflicts_with_all = ["null", "inodes", "count"])]
     columns: Option<OsString>,
     /// Print inode numbers instead of paths

@@ -185,9 +185,18 @@ impl<'a> InodeRef<'a> {
     }
 
     pub fn stat(&self) -> Stat {
-        let Stored { head: Head { file_type, uid, .. }, size, ctime, mtime_before, .. } = self.0;
-        let mtime = (file_type != FileType::Directory).then_some(Timestamp(ctime.wrapping_sub(mtime_before)));
-        Stat { file_type, size, uid, mtime, is_offline: matches!(self.cold(), Some(Cold::Released { .. })) }
+        let Stored { head: Head { file_type, uid, gid, .. }, size, ctime, mtime_before, .. } = self.0;
+        let [mtime, ctime] = [ctime.wrapping_sub(mtime_before), ctime]
+            .map(|time| (file_type != FileType::Directory).then_some(Timestamp(time)));
+        Stat {
+            file_type,
+            size,
+            uid,
+            gid,
+            mtime,
+            ctime,
+            is_offline: matches!(self.cold(), Some(Cold::Released { .. })),
+        }
     }
 }
 

@@ -64,6 +64,11 @@ pub fn speaking<T>(protocol: u32, work: impl FnOnce() -> T) -> T {
     output
 }
 
+/// The protocol in which messages are being encoded and decoded.
+pub(crate) fn spoken() -> u32 {
+    SPOKEN.get()
+}
+
 /// A field that was added to a message in protocol `N`. An earlier protocol doesn't send it, and it arrives as the default.
 /// It must not be in anything that is stored.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

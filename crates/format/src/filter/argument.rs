@@ -3,7 +3,7 @@
 //! A value may be any bytes, so `survey=NR-*` is a tag as well as a query. Text that reads as a query is
 //! one, whatever tags there are. Other text of the form `key=value` is that tag, spaces and all, unless it
 //! was surely meant for a query: then the mistake is reported, rather than nothing found.
-//! An attribute's key, such as `@size`, is never taken for a tag's.
+//! A key that starts with `@`, as attributes' do, is never taken for a tag's.
 
 use super::{Attribute, BadFilter, Condition, Filter, Word};
 use crate::Tag;
@@ -25,7 +25,7 @@ impl Filter {
                 Err(BadArgument::Query(mistake))
             }
             // Like a plain tag, a plain `@name=cast (2).nc` needs no quotes.
-            (Err(mistake), Ok(tag)) if Attribute::with_key(tag.key()).is_some() => {
+            (Err(mistake), Ok(tag)) if tag.key().trim_ascii_start().starts_with(b"@") => {
                 let quoted = Filter::parse(format!("@name={}", Word(&tag.value()))).ok();
                 let is_name = Attribute::with_key(tag.key()) == Some(Attribute::Name);
                 quoted.filter(|_| is_name).ok_or(BadArgument::Query(mistake))

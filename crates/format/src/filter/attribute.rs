@@ -10,8 +10,11 @@ use bytesize::ByteSize;
 
 use super::time;
 use crate::Timestamp;
-use crate::inode::FileType;
+use crate::inode::{FileType, Inode};
 use crate::limits::MAX_TAG_VALUE;
+
+/// From this protocol on, every bare key that starts with `@` is an attribute's, or a mistake.
+pub(super) const RESERVED_SINCE: u32 = 18;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Attribute {
@@ -21,10 +24,13 @@ pub enum Attribute {
     Type,
     Name,
     Offline,
+    Ctime,
+    Gid,
 }
 
 impl Attribute {
-    pub const ALL: [Self; 6] = [Self::Size, Self::Mtime, Self::Uid, Self::Type, Self::Name, Self::Offline];
+    pub const ALL: [Self; 8] =
+        [Self::Size, Self::Mtime, Self::Ctime, Self::Uid, Self::Gid, Self::Type, Self::Name, Self::Offline];
 
     pub fn key(self) -> &'static str {
         match self {
@@ -34,7 +40,23 @@ impl Attribute {
             Self::Type => "@type",
             Self::Name => "@name",
             Self::Offline => "@offline",
+            Self::Ctime => "@ctime",
+            Self::Gid => "@gid",
         }
+    }
+
+    /// Whether a peer of this protocol knows it. One that doesn't would take it for a tag.
+    pub fn is_known_in(self, protocol: u32) -> bool {
+        protocol >= RESERVED_SINCE || !matches!(self, Self::Ctime | Self::Gid)
+    }
+
+    pub fn is_time(self) -> bool {
+        matches!(self, Self::Mtime | Self::Ctime)
+    }
+
+    /// For a message: all their keys.
+    pub(super) fn list() -> String {
+        Self::ALL.map(Self::key).join(", ")
     }
 
     pub fn with_key(key: &[u8]) -> Option<Self> {
@@ -51,6 +73,8 @@ impl Attribute {
         match self {
             Self::Size => "@size takes a size, such as 0, 1500, 4K or 1.5G",
             Self::Mtime => "@mtime takes a date, such as 2024, 2024-03-01 or 2024-03-01T12:00Z",
+            Self::Ctime => "@ctime takes a date, such as 2024, 2024-03-01 or 2024-03-01T12:00Z",
+            Self::Gid => "@gid takes a group's number, which `getent group NAME` prints",
             Self::Uid => "@uid takes a user's number, which `id -u NAME` prints",
             Self::Type => "@type takes = or != and one of f, d, l, p, s, c and b",
             Self::Name => "@name takes = or != and a pattern, such as *.nc",
@@ -62,8 +86,8 @@ impl Attribute {
     fn values_of(self, word: &[u8]) -> Option<Range<i128>> {
         let text = str::from_utf8(word).ok()?;
         let number = match self {
-            Self::Mtime => return time::period(word),
-            Self::Uid => text.parse::<u32>().ok()?.into(),
+            Self::Mtime | Self::Ctime => return time::period(word),
+            Self::Uid | Self::Gid => text.parse::<u32>().ok()?.into(),
             Self::Size => return sizes(text),
             Self::Type | Self::Name | Self::Offline => return None,
         };
@@ -142,10 +166,22 @@ pub struct Stat {
     pub file_type: FileType,
     pub size: u64,
     pub uid: u32,
+    pub gid: u32,
     /// `None` for a directory whose [stamps](crate::item::Stamp) haven't been read.
     pub mtime: Option<Timestamp>,
+    /// Likewise.
+    pub ctime: Option<Timestamp>,
     /// Some of its data is only in the bucket.
     pub is_offline: bool,
+}
+
+impl Stat {
+    /// `stamped` is the time of a directory's stamps, if it has any. That replaces the times in its inode.
+    pub fn of(inode: &Inode, stamped: Option<Timestamp>) -> Self {
+        let Inode { file_type, size, uid, gid, mtime, ctime, .. } = *inode;
+        let [mtime, ctime] = [mtime, ctime].map(|own| stamped.or(Some(own)));
+        Self { file_type, size, uid, gid, mtime, ctime, is_offline: inode.is_offline() }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -170,6 +206,10 @@ impl Comparison {
         match (&self.test, self.attribute) {
             (Test::Within(sizes), Attribute::Size) => Some(sizes.contains(&stat.size.into())),
             (Test::Within(uids), Attribute::Uid) => Some(uids.contains(&stat.uid.into())),
+            (Test::Within(gids), Attribute::Gid) => Some(gids.contains(&stat.gid.into())),
+            (Test::Within(moments), Attribute::Ctime) => {
+                Some(moments.contains(&time::moment_of(stat.ctime?)))
+            }
             (Test::Within(moments), _) => Some(moments.contains(&time::moment_of(stat.mtime?))),
             (Test::Type(file_type), _) => Some(*file_type == stat.file_type),
             (Test::Name(pattern), _) => is_named(pattern),

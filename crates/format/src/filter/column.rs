@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Attribute;
+use super::{Attribute, Word};
 use crate::limits::MAX_QUERY_TAGS;
 use crate::tag::BadTag;
 use crate::{Tag, Timestamp};
@@ -28,18 +28,27 @@ pub enum BadColumns {
     Count,
     #[error("the column {0:.60} is named twice")]
     Repeated(String),
+    #[error("no attribute is called {0:.60}: they are @inode, {list}; for a tag with this key, put tag= in front", list = Attribute::list())]
+    Attribute(String),
     #[error("bad column {0:.60}: {1}")]
     Key(String, BadTag),
 }
 
 impl Column {
-    pub fn named(name: &[u8]) -> Result<Self, BadTag> {
+    pub fn named(name: &[u8]) -> Result<Self, BadColumns> {
         match (name, Attribute::with_key(name)) {
             (b"path", _) => Ok(Self::Path),
             (b"@inode", _) => Ok(Self::Inode),
             (_, Some(attribute)) => Ok(Self::Attribute(attribute)),
-            (_, None) => Tag::new(name.strip_prefix(TAG_PREFIX).unwrap_or(name), b"").map(Self::Tag),
+            ([b'@', ..], None) => Err(BadColumns::Attribute(Word(name).to_string())),
+            (_, None) => Tag::new(name.strip_prefix(TAG_PREFIX).unwrap_or(name), b"")
+                .map(Self::Tag)
+                .map_err(|why| BadColumns::Key(Word(name).to_string(), why)),
         }
+    }
+
+    pub fn attribute(&self) -> Option<Attribute> {
+        if let Self::Attribute(attribute) = self { Some(*attribute) } else { None }
     }
 
     pub fn tag_key(&self) -> Option<&[u8]> {
@@ -50,12 +59,9 @@ impl Column {
         if !(1..=MAX_QUERY_TAGS).contains(&names.len()) {
             return Err(BadColumns::Count);
         }
-        let column = |(place, name): (usize, &Vec<u8>)| {
-            let shown = || super::Word(name).to_string();
-            match names[..place].contains(name) {
-                true => Err(BadColumns::Repeated(shown())),
-                false => Self::named(name).map_err(|why| BadColumns::Key(shown(), why)),
-            }
+        let column = |(place, name): (usize, &Vec<u8>)| match names[..place].contains(name) {
+            true => Err(BadColumns::Repeated(Word(name).to_string())),
+            false => Self::named(name),
         };
         names.iter().enumerate().map(column).collect()
     }

@@ -22,8 +22,9 @@ pub use self::condition::{Condition, Interval, stretch_of_key};
 pub use self::parse::BadFilter;
 pub use self::spell::Word;
 pub use self::time::moment;
-use crate::Tag;
 use crate::inode::InodeRef;
+use crate::limits::PROTOCOL_VERSION;
+use crate::{Tag, release};
 
 /// Whoever answers one puts what it knows of each condition in that condition's place.
 #[derive(Debug, Clone, PartialEq)]
@@ -37,7 +38,7 @@ pub enum Filter<C = Condition> {
 impl Filter {
     /// Reads a query, such as `survey=NR-* and depth_m>=200 and not qc=bad`.
     pub fn parse(text: impl AsRef<[u8]>) -> Result<Self, BadFilter> {
-        parse::parse(text.as_ref(), parse::MAX_DEPTH)
+        parse::parse(text.as_ref(), parse::MAX_DEPTH, PROTOCOL_VERSION)
     }
 
     /// Has all of these tags, exactly.
@@ -173,7 +174,7 @@ impl Serialize for Filter {
 impl<'de> Deserialize<'de> for Filter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         // Spelling out `!=`, and joining queries, nests a little deeper than what was written.
-        parse::parse(&Bytes::deserialize(deserializer)?, 2 * parse::MAX_DEPTH)
+        parse::parse(&Bytes::deserialize(deserializer)?, 2 * parse::MAX_DEPTH, release::spoken())
             .map_err(serde::de::Error::custom)
     }
 }

@@ -9,14 +9,15 @@
 //! ```
 //!
 //! A key or word is bare, or in quotes of either kind, within which a backslash escapes. An attribute, such as `@size`,
-//! is always bare: in quotes it is a tag's key. `@name` takes words and stars in any order.
+//! is always bare: in quotes it is a tag's key. Any other bare key that starts with `@` is a mistake, since as a tag that no
+//! file has it would match every file under `not`. `@name` takes words and stars in any order.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
-use super::attribute::Test;
+use super::attribute::{RESERVED_SINCE, Test};
 use super::spell::Bounds;
 use super::{Attribute, Comparison, Condition, Filter, Interval, NamePattern, Word, number, time};
 use crate::Tag;
@@ -57,8 +58,9 @@ impl BadFilter {
 
 type Result<T> = std::result::Result<T, BadFilter>;
 
-pub fn parse(text: &[u8], depth: usize) -> Result<Filter> {
-    let mut parser = Parser { text, at: 0, conditions: 0 };
+/// Reads `text` as its writer, who speaks `protocol`, meant it.
+pub fn parse(text: &[u8], depth: usize, protocol: u32) -> Result<Filter> {
+    let mut parser = Parser { text, protocol, at: 0, conditions: 0 };
     let filter = parser.any(depth)?;
     match parser.rest() {
         [] => Ok(filter),
@@ -86,6 +88,7 @@ fn bounds(sign: &str, word: Bytes) -> (Bound<Bytes>, Bound<Bytes>) {
 #[derive(Clone)]
 struct Parser<'a> {
     text: &'a [u8],
+    protocol: u32,
     at: usize,
     conditions: usize,
 }
@@ -167,7 +170,7 @@ impl Parser<'_> {
 
     /// Takes it if it is next.
     fn attribute(&mut self) -> Option<Attribute> {
-        let attribute = leading_attribute(self.rest())?;
+        let attribute = leading_attribute(self.rest()).filter(|it| it.is_known_in(self.protocol))?;
         self.at += attribute.key().len();
         Some(attribute)
     }
@@ -294,6 +297,13 @@ impl Parser<'_> {
     fn key(&mut self, missing: &str) -> Result<Tag> {
         let start = self.start();
         let key = self.token(|rest| ENDS_KEY.contains(&rest[0]))?.ok_or_else(|| self.unexpected(missing))?;
+        if self.text[start] == b'@' && self.protocol >= RESERVED_SINCE {
+            let why = format!(
+                "the attributes are {}; for a tag with this key, put the key in quotes",
+                Attribute::list()
+            );
+            return Err(self.since(start, why));
+        }
         Tag::new(&key, b"").map_err(|why| self.since(start, why))
     }
 

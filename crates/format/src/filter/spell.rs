@@ -6,7 +6,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use bytes::Bytes;
 
 use super::parse::{ENDS_KEY, ENDS_WORD, KEYWORDS};
-use super::{Attribute, Condition, Filter};
+use super::{Condition, Filter};
 
 impl Display for Filter {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
@@ -69,7 +69,7 @@ impl Display for Word<'_> {
         let is_bare = self.0.last().is_some_and(|&last| last != b'.')
             && self.0.iter().all(is_plain)
             && !self.0.windows(2).any(|pair| pair == b"..")
-            && Attribute::with_key(self.0).is_none()
+            && !self.0.starts_with(b"@")
             && !KEYWORDS.iter().any(|keyword| keyword.as_bytes().eq_ignore_ascii_case(self.0));
         if is_bare {
             return f.write_str(str::from_utf8(self.0).expect("it is ASCII"));

@@ -211,6 +211,8 @@ fn which_attributes_each_condition_finds() {
         file_type: crate::inode::FileType::Regular,
         size: 1 << 20,
         uid: 1000,
+        gid: 50,
+        ctime: Some(crate::Timestamp(1_709_251_200_000_000_000)),
         mtime,
         is_offline: false,
     };
@@ -221,10 +223,11 @@ fn which_attributes_each_condition_finds() {
         filter.verdict(&|condition| condition.comparison()?.is_met(&stat, is_named)).unwrap()
     };
     let met = r#"@size=1M|@size>1MB|@size>=1048576|@size=0.5m..1MiB|@size<1.5G|@size != 0|@size=..1024k|@uid=1000|@uid>999
+        |@gid=50|@gid<1000|@ctime=2024-03-01|@ctime>2020
         |@mtime<2020-01|@mtime=2019|@mtime=2019-12-31|@mtime>2020-01-01T00:59:59+01:00|@type=f|@type!=d|@type=f or k=v
         |@name=*.nc|@name=**|@name='*.nc'|@name=? (2)?.nc|@name="å ("[0-9]*|@name=*"\xff".[!a]c|not @name=*.NC"#;
     met.split('|').for_each(|query| assert!(holds(query.trim()), "{query}"));
-    let unmet = r#"@size>1M|@size<1M|@size=1MB|@uid=0..999|@mtime>2019|@mtime>=2020-01|@mtime<1960|@type=l|@type=d and k=v
+    let unmet = r#"@size>1M|@size<1M|@size=1MB|@uid=0..999|@gid=1000|@ctime=2019|@mtime>2019|@mtime>=2020-01|@mtime<1960|@type=l|@type=d and k=v
         |@name=.nc|@name=*.n|@name=??" (2)"*|@name=*"\xfe"*|@name=[*].nc|@name=[[]:a:]|@name=[[.]nc"#;
     unmet.split('|').for_each(|query| assert!(!holds(query.trim()), "{query}"));
 }
@@ -232,16 +235,34 @@ fn which_attributes_each_condition_finds() {
 #[test]
 fn an_attribute_is_never_taken_for_a_tag_nor_a_tag_for_an_attribute() {
     let mistakes = "@size=big|@size=|@size=1*|@size=-1|@size=2M..1M|@size=..|@size==1|@mtime>5|@uid=ann|@type=x|@type>f\
-        |@name=|@name>a|@name=a/b|@name=[a|@name=[^a]|@name=x[[:digit:]]|@name=[a][!_[:alpha:]]|@name=[[=a=]]|has @size";
+        |@name=|@name>a|@name=a/b|@name=[a|@name=[^a]|@name=x[[:digit:]]|@name=[a][!_[:alpha:]]|@name=[[=a=]]|has @size\
+        |@gid=staff|@ctime>5|@sizes=1|@inode=1|@size(m)=3|@atime>2020|not @Mtime>2020|has @id|@id=a b|k=v and not @nlink=1";
     for mistake in mistakes.split('|') {
         assert!(matches!(Filter::from_argument(mistake.as_bytes()), Err(BadArgument::Query(_))), "{mistake}");
     }
     let tag = |text: &str| Filter::tags([Tag::parse(text.as_bytes()).unwrap()]);
-    assert_eq!(Filter::parse(tag("@size=1").to_string()), Ok(tag("@size=1")));
-    for text in ["@sizes=1", "size=1", "@inode=1", "k=@size", "@size(m)=3"] {
+    for text in ["@size=1", "@gid=1", "@id=1"] {
+        assert_eq!(Filter::parse(tag(text).to_string()), Ok(tag(text)));
+    }
+    for text in ["size=1", "k=@size", "k=@id", "a@b=1"] {
         assert_eq!(Filter::from_argument(text.as_bytes()), Ok(tag(text)));
     }
     assert!(Filter::parse("size>1M").unwrap_err().why.contains("@size"));
+}
+
+#[test]
+fn a_client_of_the_last_release_still_means_tags_by_keys_that_it_did_not_know() {
+    let sent = codec::encode(&Bytes::from("@gid=5 and @id=x and @uid=0"));
+    let read = |protocol| release::speaking(protocol, || codec::decode::<Filter>(&sent, ""));
+    assert_eq!(read(17).unwrap().to_string(), r#""@gid"=5 and "@id"=x and @uid=0"#);
+    assert!(read(18).is_err());
+}
+
+#[test]
+fn a_column_that_starts_like_an_attribute_is_one_or_is_refused() {
+    assert_eq!(Column::named(b"@gid"), Ok(Column::Attribute(Attribute::Gid)));
+    assert!(matches!(Column::named(b"@atime"), Err(BadColumns::Attribute(_))));
+    assert_eq!(Column::named(b"tag=@atime").unwrap().tag_key(), Some(&b"@atime"[..]));
 }
 
 #[test]

@@ -80,6 +80,13 @@ impl Client {
     }
 
     fn send(&self, ask: &Ask) -> io::Result<()> {
+        if let Some(attribute) = ask.unknown_attribute(self.protocol) {
+            let why = format!(
+                "the mount runs an earlier release, which doesn't know {}; upgrade it",
+                attribute.key()
+            );
+            return Err(io::Error::other(why));
+        }
         let ask = speaking(self.protocol, || codec::encode(ask));
         if ask.len() > MAX_ASK {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));

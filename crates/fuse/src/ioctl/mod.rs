@@ -20,7 +20,7 @@ pub mod whole_files;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_format::filter::{Cell, Column};
+use shoal_format::filter::{Attribute, Cell, Column};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS, OLDEST_PROTOCOL};
 use shoal_format::snapshot::Snapshot;
 use shoal_format::status::Status;
@@ -73,6 +73,19 @@ enum Ask {
     Cold(cold::Request),
     /// Since protocol 18.
     WholeFiles(whole_files::Request),
+}
+
+impl Ask {
+    /// An attribute in it that a mount of this protocol doesn't know.
+    fn unknown_attribute(&self, protocol: u32) -> Option<Attribute> {
+        let (filter, columns) = match self {
+            Self::Table(search, columns) => (&search.filter, &columns[..]),
+            Self::Changes(query) => (query.filter.as_ref()?, &[][..]),
+            _ => return None,
+        };
+        let compared = filter.comparisons().map(|it| it.attribute);
+        compared.chain(columns.iter().filter_map(Column::attribute)).find(|it| !it.is_known_in(protocol))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

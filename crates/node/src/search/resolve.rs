@@ -65,10 +65,8 @@ impl<'a> Sifter<'a> {
 
     /// A directory's time isn't all in its inode.
     pub fn needs_times(&self) -> bool {
-        self.columns.contains(&Column::Attribute(Attribute::Mtime))
-            || self
-                .trial
-                .is_some_and(|filter| filter.comparisons().any(|it| it.attribute == Attribute::Mtime))
+        self.columns.iter().filter_map(Column::attribute).any(Attribute::is_time)
+            || self.trial.is_some_and(|filter| filter.comparisons().any(|it| it.attribute.is_time()))
     }
 
     /// Whether every file that the index gives is a hit.

@@ -11,6 +11,7 @@ use std::net::Ipv4Addr;
 use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use shoal_format::Tag;
+use shoal_format::filter::Attribute;
 use shoal_format::spreadsheet::{Field, unescape};
 
 pub use self::cells::Cells;
@@ -21,8 +22,6 @@ use crate::{Error, Result, Row};
 /// The header begins within so many bytes.
 const MAX_TITLE_BYTES: u64 = 1 << 16;
 const SEPARATORS: [u8; 4] = *b",;\t|";
-/// Columns that `shoal search --csv` writes, and that are no tags.
-const ATTRIBUTES: [&str; 7] = ["@size", "@mtime", "@uid", "@type", "@name", "@offline", "@inode"];
 
 #[derive(PartialEq)]
 enum Column {
@@ -141,7 +140,8 @@ fn columns(header: &ByteRecord) -> std::result::Result<Vec<Column>, String> {
         let name = if is_exact { text(&cell)? } else { text(&cell)?.trim() };
         let column = if !is_exact && is_path(name.as_bytes()) {
             Column::Path
-        } else if name.is_empty() || ATTRIBUTES.contains(&name) {
+        } else if name.is_empty() || name == "@inode" || Attribute::with_key(name.as_bytes()).is_some() {
+            // `shoal search --csv` writes attributes, which are no tags.
             Column::Ignored
         } else {
             let key = name.strip_prefix("tag=").unwrap_or(name);

@@ -24,7 +24,7 @@ DAYS = [-1, 0, 18_261, 18_262, 18_300]
 OWNERS = [0, 0, ANN, 1002]
 ENDINGS = [".nc", ".nc", ".txt", " (2).nc", "\N{DEGREE SIGN}"]
 PATTERNS = ["*.nc", "*.txt", "f1*", "link*", "f??.*", "*[0-4].*", "*[!c]", "* (2)*", "f*0?", "b", "*"]
-COLUMNS = ["path", "@inode", "@name", "@size", "@uid", "@type", "@mtime", *KEYS]
+COLUMNS = ["path", "@inode", "@name", "@size", "@uid", "@type", "@mtime", "@gid", "@ctime", *KEYS]
 # Its tags are None if the user may not read them.
 File = collections.namedtuple("File", "paths stat tags")
 
@@ -54,6 +54,8 @@ def some_condition():
     return random.choice([
         some_comparison("@size", SIZES, lambda it: it.st_size),
         some_comparison("@uid", {str(uid): uid for uid in OWNERS}, lambda it: it.st_uid),
+        some_comparison("@gid", {str(gid): gid for gid in OWNERS}, lambda it: it.st_gid),
+        some_comparison("@ctime", {iso(day * DAY)[:10]: day for day in DAYS}, lambda it: it.st_ctime_ns // DAY),
         some_comparison("@mtime", {iso(day * DAY)[:10]: day for day in DAYS}, lambda it: it.st_mtime_ns // DAY),
         (f"@type={kind}", lambda file: letter(file.stat) == kind),
         (f'@name="{pattern}"', lambda file: bool(fnmatch.filter(map(os.path.basename, file.paths), pattern))),
@@ -108,6 +110,7 @@ def beneath(files, top):
 def row_of(file, path):
     found = file.stat
     own = [path, found.st_ino, os.path.basename(path), found.st_size, found.st_uid, letter(found), iso(found.st_mtime_ns)]
+    own += [found.st_gid, iso(found.st_ctime_ns)]
     return dict(zip(COLUMNS, own + [(file.tags or {}).get(key) for key in KEYS], strict=True))
 
 
@@ -146,7 +149,7 @@ def change(path):
         os.truncate(path, random.choice(list(SIZES.values())))
         os.chmod(path, random.choice([0o644] * 6 + [0o600]))
         retag(path)
-    os.chown(path, random.choice(OWNERS), 7, follow_symlinks=False)
+    os.chown(path, random.choice(OWNERS), random.choice([7, 7, 1002]), follow_symlinks=False)
     os.utime(path, ns=(0, random.choice(DAYS) * DAY + random.choice([0, 5, DAY - 1])), follow_symlinks=False)
 
 

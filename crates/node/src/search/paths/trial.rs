@@ -59,6 +59,8 @@ impl Facts {
             Column::Attribute(Attribute::Size) => Cell::Number(self.stat.size),
             Column::Attribute(Attribute::Uid) => Cell::Number(self.stat.uid.into()),
             Column::Attribute(Attribute::Mtime) => self.stat.mtime.map_or(Cell::Missing, Cell::Time),
+            Column::Attribute(Attribute::Gid) => Cell::Number(self.stat.gid.into()),
+            Column::Attribute(Attribute::Ctime) => self.stat.ctime.map_or(Cell::Missing, Cell::Time),
             Column::Attribute(Attribute::Type) => Cell::Text(vec![self.stat.file_type.letter()]),
             Column::Attribute(Attribute::Name) => Cell::Text(name.to_vec()),
             Column::Attribute(Attribute::Offline) => Cell::Text(self.stat.is_offline.to_string().into()),
@@ -93,14 +95,7 @@ impl Batch<'_> {
                 let spilled = || values[keys.binary_search(&Key::xattr(ino, name)).ok()?].1.as_deref();
                 Tag::of_xattr(name, inode.xattrs.get(name).or_else(spilled)?)?.ok()
             };
-            let Inode { file_type, size, uid, mtime, .. } = *inode;
-            let stat = Stat {
-                file_type,
-                size,
-                uid,
-                mtime: stamped.get(&ino).copied().or(Some(mtime)),
-                is_offline: inode.is_offline(),
-            };
+            let stat = Stat::of(inode, stamped.get(&ino).copied());
             let facts = Facts {
                 ino,
                 stat,
@@ -139,13 +134,7 @@ impl Batch<'_> {
             let (_, inode) = self.whole(ino).filter(|(known, _)| known.rights().read)?;
             let inline = inode.xattrs.iter().map(|(name, _)| key_of(name));
             let tags = Vec::from_iter(inline.chain(spilled.remove(&ino).unwrap_or_default()).flatten());
-            let stat = Stat {
-                file_type: inode.file_type,
-                size: inode.size,
-                uid: inode.uid,
-                mtime: None,
-                is_offline: inode.is_offline(),
-            };
+            let stat = Stat::of(inode, None);
             (!tags.is_empty()).then_some(Facts { ino, stat, tags: Some(tags) })
         };
         Ok(inos.iter().map(facts).collect())

@@ -239,12 +239,12 @@ impl Side {
         inode: &Inode,
         links: &[Link],
     ) -> Result<bool> {
-        let Inode { file_type, size, uid, mut mtime, .. } = *inode;
+        let mut stamped = None;
         if inode.is_dir() && filter.comparisons().next().is_some() {
             let stamps = self.scan(range::kind(ino, Kind::Stamp)).await?;
             let stamps =
                 stamps.iter().map(|(_, stamp)| Stamp::decode(stamp)).collect::<Result<Vec<_>, _>>()?;
-            mtime = Stamp::time_of_all(&stamps).unwrap_or(mtime);
+            stamped = Stamp::time_of_all(&stamps);
         }
         let mut tags = Vec::new();
         for name in BTreeSet::from_iter(filter.tag_keys().map(|key| [XATTR_PREFIX, key].concat())) {
@@ -252,11 +252,7 @@ impl Side {
             tags.extend(value.and_then(|value| Tag::of_xattr(&name, &value)?.ok()));
         }
         let tags = self.allows(caller, &[Caller::READ], ino, inode).await?.then_some(tags);
-        let facts = Facts {
-            ino,
-            stat: Stat { file_type, size, uid, mtime: Some(mtime), is_offline: inode.is_offline() },
-            tags,
-        };
+        let facts = Facts { ino, stat: Stat::of(inode, stamped), tags };
         Ok(facts.verdict(filter, |pattern| Some(links.iter().any(|(_, name)| pattern.matches(name))))
             == Some(true))
     }
