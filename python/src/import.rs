@@ -9,7 +9,9 @@ use pyo3::prelude::*;
 use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_node::{Aim, Tagger};
-use shoal_tagging::{ABSENT_XATTR, Cells, Error, Import, Mount, Offered, PARTLY_DONE, Pass, Row, left_to_do};
+use shoal_tagging::{
+    ABSENT_XATTR, Cells, Error, Faults, Import, Mount, Offered, PARTLY_DONE, Pass, Row, left_to_do,
+};
 
 use crate::errors::{io_error, value_error};
 use crate::joined::{Joined, follow};
@@ -71,8 +73,11 @@ fn run(
         py.detach(|| import.next_batch(prefixes)).map_err(|error| raise(error, Pass::Check))?
     {
         py.check_signals()?;
-        let files = apply(batch.rows)?.map_err(|error| raise(error, batch.pass))?;
-        tagged += if batch.pass == Pass::Tag { files } else { 0 };
+        match (apply(batch.rows)?, batch.pass) {
+            (Ok(_), Pass::Check) => {}
+            (Err(error), Pass::Check) => import.refuse(error),
+            (files, Pass::Tag) => tagged += files.map_err(|error| raise(error, Pass::Tag))?,
+        }
     }
     Ok(tagged)
 }
@@ -90,21 +95,25 @@ async fn apply(joined: Arc<Joined>, rows: Vec<Row>) -> Result<usize, Error> {
         });
     }
     let (files, rest) = left_to_do(&rows, &offered);
+    let mut faults = Faults::default();
     for row in rest {
         let xattrs = row.retag.set.iter().map(|tag| ([XATTR_PREFIX, tag.key()].concat(), Some(tag.value())));
         let xattrs =
             Vec::from_iter(xattrs.chain(row.retag.set.is_empty().then(|| (ABSENT_XATTR.into(), None))));
         let outcome =
             follow(|| joined.taggable(&row.path, Aim::Write), |ino| joined.change(ino, &xattrs)).await;
-        outcome.map_err(|error| row.failed(io_error(error)))?;
+        outcome.unwrap_or_else(|error| faults.add(row.failed(io_error(error))));
+        if faults.is_full() {
+            break;
+        }
     }
-    Ok(files)
+    faults.into_result().map(|()| files)
 }
 
 pub fn raise(error: Error, pass: Pass) -> PyErr {
     let message = if pass == Pass::Tag { format!("{PARTLY_DONE}: {error}") } else { error.to_string() };
-    match error {
-        Error::NoHeader | Error::Row { .. } => value_error(message),
+    match &error.each()[0] {
+        Error::NoHeader | Error::Row { .. } | Error::Several(_) | Error::More => value_error(message),
         Error::File { cause, .. } | Error::Spool(cause) | Error::Read(cause) => {
             io::Error::new(cause.kind(), message).into()
         }

@@ -15,7 +15,7 @@ use shoal_format::{Ino, codec};
 use shoal_node::Retag;
 
 use crate::manifest::{Cells, Manifest};
-use crate::{Error, Result};
+use crate::{Error, Faults, Result};
 
 /// A batch ends at either limit.
 const BATCH_ROWS: usize = 1 << 15;
@@ -76,10 +76,12 @@ pub struct Batch {
     pub rows: Vec<Row>,
 }
 
-/// Gives the batches of both passes. The caller applies each in turn, and stops at the first failure.
+/// Gives the batches of both passes. The caller applies each in turn. It hands a failure of the first pass to
+/// [`Import::refuse`], and stops at any other.
 pub struct Import<R> {
     manifest: Manifest<R>,
     pass: Pass,
+    faults: Faults,
     spool: File,
     /// The lengths of the batches in `spool` that are yet to be given again.
     spooled: std::collections::VecDeque<usize>,
@@ -91,24 +93,29 @@ impl<R: Read> Import<R> {
         Ok(Self {
             manifest,
             pass: Pass::Check,
+            faults: Faults::default(),
             spool: tempfile::tempfile().map_err(Error::Spool)?,
             spooled: [].into(),
         })
     }
 
+    /// Notes that files of the last batch failed their check. The first pass goes on to find more faults, and then fails with all.
+    pub fn refuse(&mut self, error: Error) {
+        assert!(self.pass == Pass::Check);
+        self.faults.add(error);
+    }
+
+    /// Reads and judges the whole manifest without looking at any file. Then gives its rows in batches, with their tags as
+    /// they are to be stored. A path may be in several batches, of which the later wins.
+    pub fn judge(mut self, prefixes: &[PathBuf]) -> Result<impl Iterator<Item = Result<Vec<Row>>> + use<R>> {
+        while self.check_batch(prefixes)?.is_some() {}
+        Ok(std::iter::from_fn(move || self.next_batch(&[]).map(|it| it.map(|batch| batch.rows)).transpose()))
+    }
+
     /// A row's path may start with any of `prefixes`, to mean the directory.
     pub fn next_batch(&mut self, prefixes: &[PathBuf]) -> Result<Option<Batch>> {
-        if self.pass == Pass::Check {
-            let mut rows = read_batch(&mut self.manifest, prefixes)?;
-            if !rows.is_empty() {
-                let encoded = codec::encode(&rows);
-                self.spool.write_all(&encoded).map_err(Error::Spool)?;
-                self.spooled.push_back(encoded.len());
-                rows.iter_mut().for_each(|row| row.retag = Retag::default());
-                return Ok(Some(Batch { pass: Pass::Check, rows }));
-            }
-            self.pass = Pass::Tag;
-            self.spool.rewind().map_err(Error::Spool)?;
+        if let Some(rows) = self.check_batch(prefixes)? {
+            return Ok(Some(Batch { pass: Pass::Check, rows }));
         }
         let Some(len) = self.spooled.pop_front() else { return Ok(None) };
         let mut encoded = vec![0; len];
@@ -119,21 +126,42 @@ impl<R: Read> Import<R> {
         rows.iter_mut().for_each(|row| self.manifest.settle(row));
         Ok(Some(Batch { pass: Pass::Tag, rows }))
     }
-}
 
-fn read_batch(manifest: &mut Manifest<impl Read>, prefixes: &[PathBuf]) -> Result<Vec<Row>> {
-    let (mut rows, mut bytes) = (Vec::new(), 0);
-    while rows.len() < BATCH_ROWS
-        && bytes < BATCH_BYTES
-        && let Some(mut row) = manifest.next_row()?
-    {
-        row.respell(prefixes)?;
-        row.lines = vec![row.number; row.retag.set.len()];
-        bytes += codec::size(&row);
-        rows.push(row);
+    /// `None` once the first pass is over, and has found no fault.
+    fn check_batch(&mut self, prefixes: &[PathBuf]) -> Result<Option<Vec<Row>>> {
+        if self.pass == Pass::Tag {
+            return Ok(None);
+        }
+        let mut rows = self.read_batch(prefixes);
+        if rows.is_empty() {
+            std::mem::take(&mut self.faults).into_result()?;
+            self.pass = Pass::Tag;
+            return self.spool.rewind().map(|()| None).map_err(Error::Spool);
+        }
+        let encoded = codec::encode(&rows);
+        self.spool.write_all(&encoded).map_err(Error::Spool)?;
+        self.spooled.push_back(encoded.len());
+        rows.iter_mut().for_each(|row| row.retag = Retag::default());
+        Ok(Some(rows))
     }
-    rows.sort_by(|a, b| a.path.cmp(&b.path));
-    Ok(rows.chunk_by(|a, b| a.path == b.path).map(|same| Row::joined(same.iter())).collect())
+
+    fn read_batch(&mut self, prefixes: &[PathBuf]) -> Vec<Row> {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < BATCH_ROWS
+            && bytes < BATCH_BYTES
+            && let Some(mut row) = self.manifest.next_row(&mut self.faults)
+        {
+            if let Err(error) = row.respell(prefixes) {
+                self.faults.add(error);
+                continue;
+            }
+            row.lines = vec![row.number; row.retag.set.len()];
+            bytes += codec::size(&row);
+            rows.push(row);
+        }
+        rows.sort_by(|a, b| a.path.cmp(&b.path));
+        rows.chunk_by(|a, b| a.path == b.path).map(|same| Row::joined(same.iter())).collect()
+    }
 }
 
 /// What has become of a row that was offered in bulk.

@@ -2,7 +2,9 @@
 //!
 //! An [`Import`] goes through the rows twice. The first pass checks every row and every file, and the second sets the
 //! tags. So a mistake anywhere in the manifest changes nothing. The caller hands each batch to a [`Mount`], or to a node.
+//! One whose files don't exist yet takes the rows from [`Import::judge`].
 
+mod faults;
 mod import;
 mod manifest;
 mod mount;
@@ -10,6 +12,7 @@ mod parts;
 
 use std::io;
 
+pub use self::faults::{Faults, MAX_FAULTS};
 pub use self::import::{Batch, Import, Offered, Pass, Row, left_to_do};
 pub use self::manifest::Cells;
 pub use self::mount::Mount;
@@ -27,6 +30,18 @@ pub enum Error {
     Spool(io::Error),
     #[error(transparent)]
     Read(io::Error),
+    /// A line for each. There are two at least, and none is itself several.
+    #[error("{}", Vec::from_iter(.0.iter().map(Error::to_string)).join("\n"))]
+    Several(Vec<Error>),
+    #[error("there are more faults than these {MAX_FAULTS}")]
+    More,
+}
+
+impl Error {
+    /// Each of its faults, in the order of their rows.
+    pub fn each(&self) -> &[Self] {
+        if let Self::Several(all) = self { all } else { std::slice::from_ref(self) }
+    }
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

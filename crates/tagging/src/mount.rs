@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 
-use crate::{ABSENT_XATTR, BULK_THREADS, CALL_THREADS, Offered, Result, Row, in_parts, left_to_do};
+use crate::{ABSENT_XATTR, BULK_THREADS, CALL_THREADS, Faults, Offered, Result, Row, in_parts, left_to_do};
 
 pub struct Mount {
     /// Opened before the first change. If the mount dies and another takes its place, it is the dead one that is synced.
@@ -34,7 +34,7 @@ impl Mount {
         })
     }
 
-    /// Tries every row, and gives the number of files, or the failure that comes first in the manifest.
+    /// Tries every row, and gives the number of files, or the failures that come first in the manifest.
     pub fn apply(&self, rows: &[Row]) -> Result<usize> {
         let offer = |rows: &[Row]| {
             let (retags, paths): (Vec<_>, Vec<_>) =
@@ -50,7 +50,7 @@ impl Mount {
             left_to_do(rows, &in_parts(&done, CALL_THREADS, &|some| some.iter().map(identify).collect()));
         let call = |row: &Row| self.apply_by_calls(row).map_err(|error| row.failed(error));
         let outcomes = in_parts(&rest, CALL_THREADS, &|some| some.iter().map(call).collect());
-        outcomes.into_iter().collect::<Result<()>>().map(|()| files)
+        Faults::from_iter(outcomes.into_iter().filter_map(Result::err)).into_result().map(|()| files)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
 use shoal_cluster::Bar;
-use shoal_tagging::{Cells, Import, Mount, Pass};
+use shoal_tagging::{Cells, Error, Import, Mount, PARTLY_DONE, Pass};
 
 #[derive(Args)]
 #[command(
@@ -34,7 +34,7 @@ pub struct Spelling {
     /// The sign before a number's fraction. The other sign groups thousands
     #[arg(long, value_name = "SIGN")]
     decimal: Option<Decimal>,
-    /// Keep values as they are: trim no spaces, convert no numbers, and refuse no dates or encodings
+    /// Keep values as they are: trim no spaces, convert no numbers or dates, and refuse no spellings or encodings
     #[arg(long, conflicts_with = "decimal")]
     verbatim: bool,
 }
@@ -45,10 +45,20 @@ enum Decimal {
     Point,
 }
 
+/// Gives each of a manifest's faults a line. The last is left for the caller to fail with.
+pub fn report(error: anyhow::Error, manifest: &Path) -> anyhow::Error {
+    let Some(Error::Several(all)) = error.downcast_ref() else {
+        return error.context(manifest.display().to_string());
+    };
+    let (last, others) = all.split_last().expect("there are several");
+    others.iter().for_each(|fault| crate::say(format_args!("shoal: {}: {fault}", manifest.display())));
+    anyhow!("{}: {last}", manifest.display())
+}
+
 impl Importing {
     pub fn run(self) -> Result<()> {
         let mount = Mount::open(&self.mount).with_context(|| self.mount.display().to_string())?;
-        self.apply(&mount).with_context(|| self.manifest.display().to_string())?;
+        self.apply(&mount).map_err(|error| report(error, &self.manifest))?;
         Bar::during("Syncing", || mount.sync()).context("the changes may be lost, since the sync failed")
     }
 
@@ -61,8 +71,15 @@ impl Importing {
                 bar = Bar::of_files("Changing tags", Some(checked));
             }
             match pass {
-                Pass::Check => mount.apply(&batch.rows).map(|_| checked += batch.rows.len())?,
-                Pass::Tag => _ = mount.apply(&batch.rows).context(shoal_tagging::PARTLY_DONE)?,
+                Pass::Check => match mount.apply(&batch.rows) {
+                    Ok(_) => checked += batch.rows.len(),
+                    Err(error) => import.refuse(error),
+                },
+                Pass::Tag => {
+                    _ = mount
+                        .apply(&batch.rows)
+                        .map_err(|error| anyhow!("{PARTLY_DONE}: {}", error.each()[0]))?
+                }
             }
             bar.advance(batch.rows.len());
         }

@@ -20,6 +20,17 @@ fn each_file_gets_its_own_row_and_other_nodes_find_it() {
 }
 
 #[test]
+fn a_refusal_has_a_line_for_each_of_the_first_twenty_faults() {
+    let cluster = Scratch::up(FLAGS);
+    let said = cluster.ok(r"touch D/mnt/0/a; (printf 'path,n\na,1.5\na,2 m\na,1,2\ngone,1\n'; seq -f a,%g 40000; echo lost,1) > m.csv
+         ! shoal tag import D/mnt/0 m.csv 2> said; cut -d : -f 1-3 said
+         (echo path,n; seq -f %g,1 100) | (! shoal tag import D/mnt/0 - 2>&1) | sed -n '20,$p'; shoal search D/mnt/0 'has n'");
+    let rows = String::from_iter([3, 4, 5, 40006].map(|row| format!("shoal: m.csv: row {row}\n")));
+    let last = "shoal: -: row 21: 20: No such file or directory (os error 2)\nshoal: -: there are more faults than these 20\n";
+    assert_eq!(said, rows + last);
+}
+
+#[test]
 fn a_bad_row_after_many_good_ones_changes_nothing() {
     let cluster = Scratch::up(FLAGS);
     cluster.ok(r#"chmod 755 . D D/mnt; touch outside; (cd D/mnt/1; mkdir d; touch above d/{0..199} d/roots; chmod 666 d/[0-9]*; mkfifo d/pipe)

@@ -116,7 +116,7 @@ fn an_empty_answer_explains_itself_on_a_terminal_and_tells_nothing_hidden() {
         ("survey=nr-7", "did you mean survey=NR-7?"),
         ("depth_m=200", "one has depth_m=200.0; `=` compares text, so write depth_m=200..200"),
         ("'size>1'", "did you mean the file's own @size?"),
-        ("'@szie>1'", "did you mean the file's own @size?"),
+        ("--exact @szie=1", "did you mean the file's own @size?"),
         ("survey=NR-8 'depth_m>1'", "no file meets them together"),
         ("survey=NR-8 '@size>1'", "has @size>1"),
         ("'note>1'", r#"one has note="\x1b[2J""#),

@@ -1,12 +1,12 @@
 //! Reads a manifest's rows, as Excel, LibreOffice, pandas or `shoal search --csv` saved them.
 
 mod cells;
+mod census;
 mod records;
 #[cfg(test)]
 mod tests;
 
 use std::io::{Chain, Cursor, Read};
-use std::net::Ipv4Addr;
 
 use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
@@ -17,7 +17,7 @@ use shoal_format::spreadsheet::{Field, unescape};
 pub use self::cells::Cells;
 use self::cells::Values;
 use self::records::Records;
-use crate::{Error, Result, Row};
+use crate::{Error, Faults, Result, Row};
 
 /// The header begins within so many bytes.
 const MAX_TITLE_BYTES: u64 = 1 << 16;
@@ -37,6 +37,7 @@ pub struct Manifest<R> {
     records: Records<Reread<R>>,
     columns: Vec<Column>,
     values: Values,
+    has_ended: bool,
 }
 
 impl<R: Read> Manifest<R> {
@@ -54,62 +55,81 @@ impl<R: Read> Manifest<R> {
                 break columns(record).map_err(|why| Error::Row { row, why })?;
             }
         };
-        Ok(Self { records, columns, values: Values::new(cells, separator) })
+        let values = Values::new(cells, separator, columns.len());
+        Ok(Self { records, columns, values, has_ended: false })
     }
 
-    pub fn next_row(&mut self) -> Result<Option<Row>> {
-        let (number, record) = loop {
-            match self.records.next()? {
-                Some((_, record)) if record.as_slice().trim_ascii().is_empty() => {}
-                Some(found) => break found,
-                None => return self.values.conclude().map(|()| None),
-            }
-        };
-        let bad = |why: String| Error::Row { row: number, why };
-        if record.len() > self.columns.len() {
-            return Err(bad(format!(
-                "it has {} cells, and the header has {}",
-                record.len(),
-                self.columns.len()
-            )));
-        }
-        let mut row = Row { number, ..Row::default() };
-        for (place, (column, cell)) in self.columns.iter().zip(record).enumerate() {
-            match column {
-                Column::Path => row.path = unescape(cell, Field::Path).0.into(),
-                Column::Key(key) => {
-                    let bad = |why: String| bad(format!("column `{}`: {why}", key.escape_debug()));
-                    let (cell, is_escaped) = unescape(cell, Field::Tag);
-                    let value = if is_escaped {
-                        cell[..].into()
-                    } else {
-                        self.values.of(&cell, number, place).map_err(bad)?
-                    };
-                    if !value.is_empty() {
-                        row.retag
-                            .set
-                            .push(Tag::new(key.as_bytes(), &value).map_err(|why| bad(why.to_string()))?);
+    /// The next row that has a path, without any cells that are at fault. `None` at the end, or once there are enough faults.
+    pub fn next_row(&mut self, faults: &mut Faults) -> Option<Row> {
+        while !self.has_ended && !faults.is_full() {
+            match self.records.next() {
+                Ok(Some((_, record))) if record.as_slice().trim_ascii().is_empty() => {}
+                Ok(Some((number, record))) => {
+                    match read_row(number, record, &self.columns, &mut self.values, faults) {
+                        Ok(row) => return Some(row),
+                        Err(why) => faults.add(Error::Row { row: number, why }),
                     }
                 }
-                Column::Ignored => {}
+                Ok(None) => {
+                    self.has_ended = true;
+                    self.values.conclude(faults);
+                }
+                // Nothing shows where the next row would begin.
+                Err(error) => {
+                    self.has_ended = true;
+                    faults.add(error);
+                }
             }
         }
-        if row.path.is_empty() { Err(bad("it has no path".into())) } else { Ok(Some(row)) }
+        None
     }
 
     /// Once all rows are read, converts those of a row's cells whose meaning took their whole column to tell.
     pub fn settle(&self, row: &mut Row) {
-        for tag in &mut row.retag.set {
-            let is_its = |column: &Column| matches!(column, Column::Key(key) if key.as_bytes() == tag.key());
-            let value = tag.value();
-            if let Some(text) = str::from_utf8(&value).ok().filter(|text| text.parse::<Ipv4Addr>().is_ok())
-                && self.columns.iter().position(is_its).is_some_and(|at| self.values.has_only_numbers(at))
+        for place in self.values.unsettled() {
+            let Column::Key(key) = &self.columns[place] else { unreachable!("only keys have values") };
+            if let Some(tag) = row.retag.set.iter_mut().find(|tag| tag.key() == key.as_bytes())
+                && let Some(value) =
+                    str::from_utf8(&tag.value()).ok().and_then(|it| self.values.settle(it, place))
             {
-                let number = text.replace('.', "");
-                *tag = Tag::new(tag.key(), number.as_bytes()).expect("it is shorter than before");
+                *tag = Tag::new(tag.key(), value.as_bytes()).expect("numbers and dates are short");
             }
         }
     }
+}
+
+fn read_row(
+    number: u64,
+    record: &ByteRecord,
+    columns: &[Column],
+    values: &mut Values,
+    faults: &mut Faults,
+) -> std::result::Result<Row, String> {
+    if record.len() > columns.len() {
+        return Err(format!("it has {} cells, and the header has {}", record.len(), columns.len()));
+    }
+    let mut row = Row { number, ..Row::default() };
+    for (place, (column, cell)) in columns.iter().zip(record).enumerate() {
+        match column {
+            Column::Path => row.path = unescape(cell, Field::Path).0.into(),
+            Column::Key(key) => {
+                let (cell, is_escaped) = unescape(cell, Field::Tag);
+                let value = if is_escaped { Ok(cell[..].into()) } else { values.of(&cell, number, place) };
+                if value.as_ref().is_ok_and(|it| it.is_empty()) {
+                    continue;
+                }
+                match value.and_then(|it| Tag::new(key.as_bytes(), &it).map_err(|why| why.to_string())) {
+                    Ok(tag) => row.retag.set.push(tag),
+                    Err(why) => faults.add(Error::Row {
+                        row: number,
+                        why: format!("column `{}`: {why}", key.escape_debug()),
+                    }),
+                }
+            }
+            Column::Ignored => {}
+        }
+    }
+    if row.path.is_empty() { Err("it has no path".into()) } else { Ok(row) }
 }
 
 fn text(cell: &[u8]) -> std::result::Result<&str, String> {

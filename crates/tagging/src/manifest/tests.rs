@@ -2,7 +2,9 @@ use super::*;
 
 fn read(source: impl Read, cells: Cells) -> Result<String> {
     let (mut manifest, mut all) = (Manifest::open(source, cells)?, Vec::new());
-    let rows = std::iter::from_fn(|| manifest.next_row().transpose()).collect::<Result<Vec<_>>>()?;
+    let mut faults = Faults::default();
+    let rows = Vec::from_iter(std::iter::from_fn(|| manifest.next_row(&mut faults)));
+    faults.into_result()?;
     for mut row in rows {
         manifest.settle(&mut row);
         all.extend(row.path);
@@ -45,19 +47,19 @@ fn a_mistake_or_a_doubt_names_its_row_and_its_cause() {
         (b"path,k,k\n", "row 1: the header has `k` twice"),
         (b"title\npath,a=b\n", "row 2: column `a=b`"),
         (b"path,k\r\n\r\na,1\r\n\r\nb,1,\r\n", "row 5: it has 3 cells"),
-        (b"path,k\na,\"1\n2\"\n,1", "row 4: it has no path"),
+        (b"path,k\na,\"1\n2\"\n,x", "row 4: it has no path"),
         (long.as_bytes(), "row 2: column `k`: a tag's value may be at most 1024"),
         (b"path,k\na,\"1\nb,2\n", "row 2: a quote is never closed"),
         (b"path,k\na,Troms\xf8", "row 2: column `k`: `Troms\\xf8` is not UTF-8"),
         (b"path,k\na,\"1,234\"", "row 2: column `k`: the comma in `1,234`"),
-        (b"path;k\na;1.234\nb;0,5", "row 3: column `k`: beside `0,5`, the point in `1.234`"),
+        (b"path;k\na;1.234\nb;0,5", "row 2: beside `0,5`, the point in `1.234`"),
         (b"path;k\na;300\nb;2.500", "row 3: the point in `2.500`"),
         (b"path,k\na,\"x\nb,\"y\nc,z", "row 2: a quote is never closed"),
-        (b"path,k\na,\"March 5, 2024\"", "row 2: column `k`: no range would find the date"),
-        (b"path,k\na,Sun Mar 31 09:30:00 UTC 2024", "row 2: column `k`: no range would find the date"),
+        (b"path,k\na,\"March 5, 2024 9:30 CET\"", "row 2: column `k`: no range would find the date"),
+        (b"path,k\na,Sun Mar 31 09:30:00 CEST 2024", "row 2: column `k`: no range would find the date"),
         (b"path,k\na,1-Mar-24", "row 2: column `k`: no range would find the date"),
-        (b"path,k\na,01/02/2024", "row 2: column `k`: no range would find the date"),
-        (b"path;k\ra;31.03.2024 09:30", "row 2: column `k`: no range would find the date"),
+        (b"path,k\na,01/02/2024", "row 2: the date `01/02/2024` could have"),
+        (b"path;k\ra;31.03.24 09:30", "row 2: column `k`: no range would find the date"),
     ];
     for (manifest, start) in cases {
         let message = read(manifest, Cells::BySeparator).unwrap_err().to_string();
@@ -91,6 +93,82 @@ fn a_number_with_spaces_or_no_leading_zero_is_converted_or_refused() {
     assert!(column("a;12 345\nb;0.125").is_err() && column("a;12 345\nb;1234.567").is_err());
     assert_eq!(read(&b"path;k\na;1 234,5"[..], Cells::DecimalPoint).unwrap(), "a k=1 234,5|");
     assert!(read(&b"path,k\na,\"1 234,5\""[..], Cells::BySeparator).is_err());
+}
+
+/// The values that one column's cells become.
+fn stored(cells: &str) -> Result<String> {
+    let rows = String::from_iter(cells.split('|').map(|cell| format!("f,\"{cell}\"\n")));
+    let tags = read(format!("path,k\n{rows}").as_bytes(), Cells::BySeparator)?;
+    Ok(tags.replace("f k=", "").trim_end_matches('|').into())
+}
+
+#[test]
+fn a_cell_that_no_range_would_find_is_refused_among_numbers_or_dates() {
+    let among_numbers = "3009.7 m|11.98-|(11.98)|200m|<0.5|12%|$12|ca. 300|USD 12.50|54.25N|N54.25|54°15'|1'234.5|9.8 m/s2|1/2|10-20|1.234.567|1.0D+03|１２|2024-03-01";
+    let among_dates =
+        "45352|20240301|2024_03_01|1 août 2024|2024-W09-5|2024-061|1709251200|March 2024|2024-13-01";
+    for (good, strays, kind) in [("212.5|7", among_numbers, "numbers"), ("2024-03-01", among_dates, "dates")]
+    {
+        for stray in strays.split('|') {
+            let message = stored(&format!("{stray}|NA|{good}|NA")).unwrap_err().to_string();
+            assert!(
+                message.starts_with(&format!("row 2: among {kind}, no range would find `{stray}`")),
+                "{message}"
+            );
+        }
+    }
+    assert_eq!(stored("300|3009.7 m|11.98-|(11.98)").unwrap_err().each().len(), 3);
+}
+
+#[test]
+fn columns_of_names_and_notes_stay_as_they_are() {
+    for cells in [
+        "212.5|NA|n/a|-|NaN",
+        "7|12|12A|B3|NR-7|13",
+        "1.2|1.3|1.2.3|v2.0|2.0-rc1",
+        "1234567|9af31c2|a93b00e|12345ab|77c0d1e",
+        "good|42|2nd try|cable snapped|redo",
+        "2024-03|2024-13|2024-14",
+        "2024-03-01|1987|2024-05|unknown|0000:00:00 00:00:00",
+        "10 m|20 m",
+    ] {
+        assert_eq!(stored(cells).unwrap(), cells);
+    }
+}
+
+#[test]
+fn its_column_tells_whether_a_dates_day_comes_first() {
+    assert_eq!(
+        stored("01/02/2024|31/03/2024|2024:03:01 09:30:00").unwrap(),
+        "2024-02-01|2024-03-31|2024-03-01T09:30:00"
+    );
+    assert_eq!(stored("01/02/2024 1:05 PM|3/31/2024").unwrap(), "2024-01-02T13:05|2024-03-31");
+    assert!(stored("01/02/2024|03/03/2024").is_err() && stored("01/02/2024|31/03/2024|03/31/2024").is_err());
+    assert!(stored("2024:02:30 09:30:00").is_err() && stored("2024:03:01 09:30:00 CET").is_err());
+}
+
+#[test]
+fn an_exported_date_is_not_respelled() {
+    for value in ["2024:03:01 09:30:00", "01/02/2024"] {
+        let cell = shoal_format::spreadsheet::escape(value.as_bytes(), Field::Tag);
+        assert_eq!(stored(str::from_utf8(&cell).unwrap()).unwrap(), value);
+    }
+}
+
+#[test]
+fn the_first_twenty_faults_are_reported_in_order_even_of_an_endless_manifest() {
+    let judged = |source: &mut dyn Read| {
+        crate::Import::open(source, Cells::BySeparator)?.judge(&[])?.collect::<Result<Vec<_>>>()
+    };
+    let error = judged(&mut &b"path,k\na,1.5\nb,2 m\n../c,3\nd,4,5\n,6\ne,\"7"[..]).err().unwrap();
+    let rows = Vec::from_iter(error.each().iter().map(|it| it.to_string()[..5].to_owned()));
+    assert_eq!(rows, ["row 4", "row 5", "row 6", "row 7"]);
+    let error = judged(&mut &b"path,k\na,1.5\nb,2 m\nd,4,5"[..]).err().unwrap().to_string();
+    assert!(error.starts_with("row 3: among numbers") && error.contains("\nrow 4: it has 3"), "{error}");
+    let many = format!("path,k\n{}", "a,1,2\n".repeat(100_000));
+    let error = judged(&mut many.as_bytes().chain(std::io::repeat(b'\n'))).err().unwrap();
+    assert!(matches!(error.each(), [Error::Row { row: 2, .. }, .., Error::Row { row: 21, .. }, Error::More]));
+    assert_eq!(judged(&mut &b"path,k\n./a,31.3.2024"[..]).unwrap()[0][0].retag.set[0].value(), b"2024-03-31");
 }
 
 #[test]

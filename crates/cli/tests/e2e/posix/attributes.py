@@ -24,7 +24,7 @@ DAYS = [-1, 0, 18_261, 18_262, 18_300]
 OWNERS = [0, 0, ANN, 1002]
 ENDINGS = [".nc", ".nc", ".txt", " (2).nc", "\N{DEGREE SIGN}"]
 PATTERNS = ["*.nc", "*.txt", "f1*", "link*", "f??.*", "*[0-4].*", "*[!c]", "* (2)*", "f*0?", "b", "*"]
-COLUMNS = ["path", "@inode", "@name", "@size", "@uid", "@type", "@mtime", "@gid", "@ctime", *KEYS]
+COLUMNS = ["path", "@inode", "@name", "@size", "@uid", "@type", "@mtime", "@gid", *KEYS]
 # Its tags are None if the user may not read them.
 File = collections.namedtuple("File", "paths stat tags")
 
@@ -110,7 +110,7 @@ def beneath(files, top):
 def row_of(file, path):
     found = file.stat
     own = [path, found.st_ino, os.path.basename(path), found.st_size, found.st_uid, letter(found), iso(found.st_mtime_ns)]
-    own += [found.st_gid, iso(found.st_ctime_ns)]
+    own.append(found.st_gid)
     return dict(zip(COLUMNS, own + [(file.tags or {}).get(key) for key in KEYS], strict=True))
 
 
@@ -221,3 +221,10 @@ def a_directory_that_nodes_share_has_the_time_that_stat_gives():
     search = ["shoal", "search", B, "@mtime>2020", "@type=d", "--columns", "path,@mtime"]
     rows = list(csv.reader(io.StringIO(subprocess.check_output(search, text=True))))
     same(rows, [["path", "@mtime"], ["shared", iso(os.stat(f"{B}/shared").st_mtime_ns)]])
+    shutil.copy(shutil.which("shoal"), ".")
+    write(f"{A}/old")
+    os.utime(f"{A}/old", (0, 0))
+    sync(A)
+    for name in "shared", "old":
+        time = iso(os.stat(f"{B}/{name}").st_ctime_ns)
+        same([row["@ctime"] for row in ask(0, "search", B, f"@ctime={time}", f"@name={name}", "--columns", "@ctime")], [time])

@@ -2,8 +2,11 @@
 //!
 //! A part that would look escaped gets one more apostrophe, so [`unescape`] undoes [`escape`] exactly.
 
+mod dates;
+
 use std::borrow::Cow;
 
+pub use self::dates::Date;
 use crate::filter::number;
 
 /// A spreadsheet that expects another separator than ours ignores our quotes, and begins a new cell after each of these.
@@ -66,11 +69,14 @@ fn is_formula(part: &[u8]) -> bool {
     first.is_some_and(|first| b"=+-@".contains(first)) && (text != part || number::nearest(text).is_none())
 }
 
-/// It has spaces around it or Windows' line ends, or may be a number with a locale's own signs.
+/// It has spaces around it or Windows' line ends, may be a number with a locale's own signs, or is a date that an import would respell.
 fn is_untidy(value: &[u8]) -> bool {
     let is_of_number = |it: char| it.is_ascii_digit() || "+-.,eE\u{2212}\u{a0}\u{202f}".contains(it);
     str::from_utf8(value).is_ok_and(|text| {
-        text.trim() != text || text.contains("\r\n") || !text.is_ascii() && text.chars().all(is_of_number)
+        text.trim() != text
+            || text.contains("\r\n")
+            || !text.is_ascii() && text.chars().all(is_of_number)
+            || Date::respelled(text).is_some()
     })
 }
 
