@@ -1,9 +1,11 @@
 //! Looks for released files' data in the bucket, which has the only copy.
 
+use std::ops::Range;
+
 use futures::{StreamExt, stream};
 use shoal_env::{Bucket, Unread};
 use shoal_format::Ino;
-use shoal_format::cold::{Chunk, Cold, OBJECT_BYTES};
+use shoal_format::cold::{CHUNK_BYTES, Chunk, Cold, Neighbours, OBJECT_BYTES};
 use shoal_format::inode::Inode;
 
 use crate::pass::Subject;
@@ -11,7 +13,10 @@ use crate::report::{Damage, Problems};
 
 /// The requests that one job has under way.
 const AT_ONCE: usize = 4;
-const BATCH: usize = 16 * AT_ONCE;
+/// So many chunks are gathered, to find those that share objects. An object holds about as many of the smallest files.
+const BATCH: usize = 8192;
+/// The most that one request reads.
+const READ_BYTES: u64 = 2 * CHUNK_BYTES;
 
 #[derive(Default)]
 pub struct Released {
@@ -33,15 +38,18 @@ impl Released {
     }
 
     pub async fn settle(&mut self, subject: &Subject, problems: &mut Problems) {
-        let look = |(ino, chunk)| async move {
+        let look = |group: Neighbours| async move {
             let bucket = subject.limits.bucket.as_deref().filter(|_| subject.unread_bucket.get().is_none());
-            match bucket {
-                Some(bucket) => (ino, is_deleted(subject, bucket, chunk).await, chunk),
-                None => (ino, Err(Unread::NoBucket("no S3 bucket is named".into())), chunk),
-            }
+            let outcomes = match bucket {
+                Some(bucket) => are_deleted(subject, bucket, &group).await,
+                None => vec![Err(Unread::NoBucket("no S3 bucket is named".into())); group.chunks.len()],
+            };
+            stream::iter(group.chunks.into_iter().zip(outcomes))
         };
-        let mut outcomes = stream::iter(std::mem::take(&mut self.waiting)).map(look).buffered(AT_ONCE);
-        while let Some((ino, outcome, chunk)) = outcomes.next().await {
+        let most = if subject.limits.reads_data { READ_BYTES } else { u64::MAX };
+        let groups = Neighbours::group(subject.volume.id(), std::mem::take(&mut self.waiting), most);
+        let mut outcomes = stream::iter(groups).map(look).buffered(AT_ONCE).flatten();
+        while let Some(((ino, chunk), outcome)) = outcomes.next().await {
             let (kind, why) = match outcome {
                 Ok(false) => continue,
                 _ if subject.limits.is_bucket_guessed => {
@@ -73,17 +81,38 @@ impl Released {
     }
 }
 
-/// Verifies a chunk, or only reads its last byte. Says whether that took its object's deleted version.
-async fn is_deleted(subject: &Subject, bucket: &dyn Bucket, chunk: Chunk) -> Result<bool, Unread> {
+/// Verifies each chunk, or only sees that the object is long enough for it. Says for each whether that took a deleted version.
+async fn are_deleted(
+    subject: &Subject,
+    bucket: &dyn Bucket,
+    group: &Neighbours,
+) -> Vec<Result<bool, Unread>> {
     let Subject { volume, limits, .. } = subject;
-    let (name, mut bytes) = chunk.place(volume.id());
-    if !limits.reads_data {
-        bytes.start = bytes.end - 1;
-    }
-    volume.keep_to_rate((bytes.end - bytes.start) as usize).await;
-    let (stored, is_deleted) = bucket.get_any_version(name, bytes).await?;
+    let read = |bytes: Range<u64>| async move {
+        volume.keep_to_rate((bytes.end - bytes.start) as usize).await;
+        bucket.get_any_version(group.object.clone(), bytes).await
+    };
+    let mut outcomes = Vec::new();
     if limits.reads_data {
-        chunk.verify(volume.id(), &stored).map_err(Unread::Refused)?;
+        let stored = read(group.bytes.clone()).await;
+        for (_, chunk) in &group.chunks {
+            outcomes.push(stored.clone().and_then(|(stored, is_deleted)| {
+                group.verify(volume.id(), *chunk, &stored).map(|_| is_deleted).map_err(Unread::Refused)
+            }));
+        }
+        return outcomes;
     }
-    Ok(is_deleted)
+    // What holds for a chunk's last byte holds for the chunks before it, unless the object has been cut short.
+    for (_, chunk) in group.chunks.iter().rev() {
+        let end = chunk.place(volume.id()).1.end;
+        let outcome = match outcomes.last().cloned() {
+            None | Some(Err(Unread::Refused(_))) => {
+                read(end - 1..end).await.map(|(_, is_deleted)| is_deleted)
+            }
+            Some(same) => same,
+        };
+        outcomes.push(outcome);
+    }
+    outcomes.reverse();
+    outcomes
 }

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::block::VolumeId;
 use crate::inode::Inode;
 use crate::limits::SECTOR;
-use crate::{DiskAddr, Ptr, codec};
+use crate::{DiskAddr, Ino, Ptr, codec};
 
 /// Its number in an inode's tail.
 pub const FIELD: u8 = 1;
@@ -116,6 +116,44 @@ impl Chunk {
     /// It covers the place too, so one sound object doesn't pass for another.
     pub fn checksum(self, volume: VolumeId, data: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
         xxh3_64_with_seed(data, codec::with_encoded(&self, |place| volume.checksum(place))).to_le_bytes()
+    }
+}
+
+/// Files' chunks that lie near each other in one object, so that one request reads them all. Requests are paid for.
+pub struct Neighbours {
+    pub object: String,
+    /// From the first chunk's start to the last one's end.
+    pub bytes: Range<u64>,
+    pub chunks: Vec<(Ino, Chunk)>,
+}
+
+impl Neighbours {
+    /// No group of several chunks spans more than `most` bytes.
+    pub fn group(volume: VolumeId, mut chunks: Vec<(Ino, Chunk)>, most: u64) -> Vec<Self> {
+        chunks.sort_by_key(|(_, chunk)| *chunk);
+        let mut all = Vec::<Self>::new();
+        for (ino, chunk) in chunks {
+            let (object, bytes) = chunk.place(volume);
+            match all.last_mut() {
+                Some(last)
+                    if last.object == object
+                        && last.bytes.end <= bytes.start
+                        && bytes.end - last.bytes.start <= most =>
+                {
+                    last.bytes.end = bytes.end;
+                    last.chunks.push((ino, chunk));
+                }
+                _ => all.push(Self { object, bytes, chunks: vec![(ino, chunk)] }),
+            }
+        }
+        all
+    }
+
+    /// The data of one of its chunks, out of what was read of its `bytes`.
+    pub fn verify<'a>(&self, volume: VolumeId, chunk: Chunk, stored: &'a [u8]) -> Result<&'a [u8], String> {
+        let Range { start, end } = chunk.place(volume).1;
+        let [start, end] = [start, end].map(|it| stored.len().min((it - self.bytes.start) as usize));
+        chunk.verify(volume, &stored[start..end])
     }
 }
 

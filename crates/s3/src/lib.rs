@@ -11,39 +11,45 @@
 //! The endpoint and the keys come from that file alone. The environment isn't read for them, and no metadata service is ever asked.
 //! The file is read again for each request, so it can be added, and its keys changed, while a node runs.
 
+mod answers;
 mod versions;
 
+use std::error::Error;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
-    StaticCredentialProvider,
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
 use shoal_env::{Bucket, Unread};
 use tokio::runtime::{Builder, Runtime};
 
+use self::answers::{Connector, Failure, Kind};
+
 /// For so long a request that fails for a passing reason is made again.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Between tries. It doubles, and a random part of it is left out so that nodes don't all come back at once.
+const PAUSES: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
 /// A try ends when nothing has come for so long. One that makes progress goes on, since the link may be slow.
 const SILENCE: Duration = Duration::from_secs(50);
 /// Nothing comes during an upload. So it has this long, while another request at each [`PULSE`] shows that S3 is there.
 const UPLOAD_TIME: Duration = Duration::from_secs(30 * 60);
 const PULSE: Duration = Duration::from_secs(10);
-/// What S3 calls a refusal of the keys themselves.
-const BAD_KEYS: [&str; 4] = ["InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken"];
 /// An object that lasts for a moment, and holds its own name.
 const PROBE: &str = "shoal-versioning-probe";
 
@@ -117,22 +123,27 @@ impl Description {
         }
         let keys =
             AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: session_token };
-        let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-        let options = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+        // Plain HTTP needs no certificates, and a machine may have none.
+        let is_http = endpoint.starts_with("http:");
+        let options = ClientOptions::new().with_allow_http(is_http).with_no_system_certificates(is_http);
         let (prompt, patient) = (
             options.clone().with_timeout_disabled().with_read_timeout(SILENCE),
             options.with_timeout(UPLOAD_TIME),
         );
         let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
-            .with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: PATIENCE })
+            // The library would decide by the status alone. See `S3::request`.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(Connector)
+            // Its answer has the errors within a success.
+            .with_disable_bulk_delete(true)
             // A bucket with Object Lock takes no object without one.
             .with_checksum_algorithm(Checksum::SHA256)
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket);
         let build = || {
-            let http = ReqwestConnector::default().connect(&prompt)?;
+            let http = Connector.connect(&prompt)?;
             let s3 = builder.clone().with_client_options(prompt).build()?;
             let for_uploads = builder.with_client_options(patient).build()?;
             Ok(Clients { s3, for_uploads, http })
@@ -172,15 +183,30 @@ impl S3 {
         }
     }
 
-    async fn request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+    /// Makes a request until it succeeds, or fails for good. All of ours can be repeated. Each gets a second try, however
+    /// long the first took. The outer error is for one that couldn't be made at all.
+    async fn try_request<
+        T: Send + 'static,
+        E: Error + Send + 'static,
+        F: Future<Output = Result<T, E>> + Send,
+    >(
         &self,
-        request: impl FnOnce(Clients) -> F + Send + 'static,
-    ) -> Result<T, Unread> {
+        request: impl Fn(Clients) -> F + Send + Sync + 'static,
+    ) -> Result<Result<T, Failure>, Unread> {
         let own = self.clone();
         let requesting = async move {
-            request(own.client().map_err(|why| Unread::NoBucket(own.unusable(why)))?)
-                .await
-                .map_err(|error| own.explain(error))
+            let (start, mut pause) = (Instant::now(), PAUSES.start);
+            loop {
+                let clients = own.client().map_err(|why| Unread::NoBucket(own.unusable(why)))?;
+                let may_wait = || pause == PAUSES.start || start.elapsed() < PATIENCE;
+                match request(clients).await.map_err(Failure::of) {
+                    Err(failure) if failure.kind == Kind::Passing && may_wait() => {}
+                    outcome => return Ok(outcome),
+                }
+                let percent = 50 + RandomState::new().hash_one(()) as u32 % 50;
+                tokio::time::sleep(pause * percent / 100).await;
+                pause = PAUSES.end.min(2 * pause);
+            }
         };
         let (work, outcome) = requesting.remote_handle();
         (*self.threads)
@@ -190,52 +216,87 @@ impl S3 {
         outcome.await
     }
 
-    fn explain(&self, error: object_store::Error) -> Unread {
-        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        let (file, text) =
-            (self.file.display(), Vec::from_iter(error.to_string().split_whitespace()).join(" "));
-        // The library gives S3's answer only within its own message.
-        let field = |name| Some(text.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
-        let (code, message) = (field("Code").unwrap_or("AccessDenied"), field("Message").unwrap_or_default());
-        match error {
-            _ if code == "NoSuchBucket" => {
-                Unread::NoBucket(format!("the bucket that {file} names doesn't exist"))
+    /// For the object or directory `name`.
+    async fn request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+        &self,
+        name: &str,
+        request: impl Fn(Clients, Path) -> F + Send + Sync + 'static,
+    ) -> Result<T, Unread> {
+        let path = Path::from(name);
+        self.try_request(move |it| request(it, path.clone()))
+            .await?
+            .map_err(|failure| self.explain(name, failure))
+    }
+
+    fn explain(&self, name: &str, Failure { kind, text }: Failure) -> Unread {
+        let file = self.file.display();
+        match kind {
+            Kind::NoObject => Unread::Missing(missing(name)),
+            Kind::CutShort => Unread::Refused(format!("the object {name} has been cut short")),
+            Kind::NoBucket => Unread::NoBucket(format!("the bucket that {file} names doesn't exist")),
+            Kind::BadKeys => {
+                let code = text.split(' ').next().filter(|it| it.starts_with(char::is_uppercase));
+                Unread::NoBucket(format!("S3 refuses the keys in {file} ({})", code.unwrap_or(&text)))
             }
-            NotFound { path, .. } => Unread::Missing(missing(&path)),
-            _ if BAD_KEYS.contains(&code) || matches!(error, Unauthenticated { .. }) => {
-                Unread::NoBucket(format!("S3 refuses the keys in {file} ({code})"))
-            }
-            PermissionDenied { path, .. } => {
-                Unread::Denied(format!("S3 refuses a request for {path}: {code} {message}").trim_end().into())
-            }
-            _ if code == "InvalidRange" => Unread::Refused(format!("an object has been cut short: {text}")),
-            _ => Unread::NoBucket(format!("S3 fails: {text}")),
+            Kind::Denied => Unread::Denied(format!("S3 refuses a request for {name}: {text}")),
+            Kind::Passing | Kind::Refused => Unread::NoBucket(format!("S3 fails: {text}")),
         }
     }
 
-    async fn versions(&self, name: &str) -> Result<Result<Vec<String>, String>, Unread> {
-        let name = name.to_owned();
-        self.request(async move |it| Ok(versions::of(&it.s3, &it.http, &name).await)).await
+    /// The id of its newest version that `is_sought`. The inner error is for a bucket that won't list them.
+    async fn find_version(
+        &self,
+        name: &str,
+        is_sought: impl Fn(&str) -> bool,
+    ) -> Result<Result<Option<String>, String>, Unread> {
+        let mut next = Some(versions::Place::start_of(name));
+        while let Some(place) = next {
+            let page = match self.try_request(move |it| versions::page(it.s3, it.http, place.clone())).await?
+            {
+                Ok(page) => page,
+                Err(Failure { kind: Kind::Denied | Kind::Refused | Kind::NoObject, text }) => {
+                    return Ok(Err(text));
+                }
+                Err(failure) => return Err(self.explain(name, failure)),
+            };
+            if let Some(id) = page.ids.into_iter().find(|id| is_sought(id)) {
+                return Ok(Ok(Some(id)));
+            }
+            next = page.next;
+        }
+        Ok(Ok(None))
     }
 
     async fn get_version(
         &self,
-        name: String,
+        name: &str,
         version: Option<String>,
         bytes: Range<u64>,
     ) -> Result<Bytes, Unread> {
         let options = GetOptions { range: Some(bytes.into()), version, ..GetOptions::default() };
-        self.request(async move |it| it.s3.get_opts(&name.into(), options).await?.bytes().await).await
+        let getting = move |it: Clients, path| {
+            let options = options.clone();
+            async move { it.s3.get_opts(&path, options).await?.bytes().await }
+        };
+        self.request(name, getting).await
+    }
+
+    /// Gives the new version's id, if it has one.
+    async fn put_version(&self, name: &str, contents: Bytes) -> Result<Option<String>, Unread> {
+        let putting = move |it: Clients, path| {
+            let contents = contents.clone();
+            async move { Ok(it.for_uploads.put(&path, contents.into()).await?.version) }
+        };
+        select(pin!(self.request(name, putting)), pin!(self.outage().map(Err))).await.factor_first().0
     }
 
     /// Returns once S3 no longer answers.
-    async fn outage(&self) -> Result<(), Unread> {
+    async fn outage(&self) -> Unread {
         loop {
-            let asking = self.request(async |it| {
-                tokio::time::sleep(PULSE).await;
-                it.s3.get(&PROBE.into()).await.map(drop)
-            });
-            if let failure @ Err(Unread::NoBucket(_)) = asking.await {
+            // The timer is that of our own threads.
+            let _ = self.request(PROBE, |_, _| tokio::time::sleep(PULSE).map(Ok)).await;
+            let asking = self.request(PROBE, |it, path| async move { it.s3.get(&path).await.map(drop) });
+            if let Err(failure @ Unread::NoBucket(_)) = asking.await {
                 return failure;
             }
         }
@@ -254,19 +315,17 @@ impl Bucket for S3 {
     }
 
     async fn put(&self, name: String, contents: Bytes) -> Result<(), String> {
-        let putting =
-            self.request(async move |it| it.for_uploads.put(&name.into(), contents.into()).await.map(drop));
-        Ok(select(pin!(putting), pin!(self.outage())).await.factor_first().0?)
+        Ok(self.put_version(&name, contents).await.map(drop)?)
     }
 
     async fn get(&self, name: String, bytes: Range<u64>) -> Result<Bytes, Unread> {
-        self.get_version(name, None, bytes).await
+        self.get_version(&name, None, bytes).await
     }
 
     async fn get_deleted(&self, name: String, bytes: Range<u64>) -> Result<Bytes, Unread> {
-        match self.versions(&name).await?.map(|all| all.into_iter().next()) {
+        match self.find_version(&name, |_| true).await? {
             Ok(None) => Err(Unread::Missing(missing(&name))),
-            Ok(last) => self.get_version(name, last, bytes).await,
+            Ok(last) => self.get_version(&name, last, bytes).await,
             Err(why) => {
                 Err(Unread::Missing(format!("{}, and its versions can't be listed: {why}", missing(&name))))
             }
@@ -274,37 +333,41 @@ impl Bucket for S3 {
     }
 
     fn list(&self, directory: String) -> BoxStream<'_, Result<(String, u64), String>> {
-        let listing =
-            self.request(|it| async move { Ok(it.s3.list(Some(&directory.into())).try_chunks(1000)) });
-        let pages = listing.map_ok(move |pages| {
-            stream::try_unfold(pages, move |mut pages| {
-                self.request(|_| async move {
-                    Ok(pages.try_next().await.map_err(|it| it.1)?.map(|page| (page, pages)))
-                })
-            })
+        let pages = stream::try_unfold(Some(None), move |next: Option<Option<String>>| {
+            let directory = directory.clone();
+            async move {
+                let Some(page_token) = next else { return Ok::<_, Unread>(None) };
+                let listing = move |it: Clients, path| {
+                    let options =
+                        PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                    async move { it.s3.list_paginated(Some(&format!("{path}/")), options).await }
+                };
+                let page = self.request(&directory, listing).await?;
+                Ok(Some((page.result.objects, page.page_token.filter(|it| !it.is_empty()).map(Some))))
+            }
         });
-        let objects =
-            pages.try_flatten_stream().map_ok(|page| stream::iter(page).map(Ok::<_, Unread>)).try_flatten();
+        let objects = pages.map_ok(|page| stream::iter(page).map(Ok::<_, Unread>)).try_flatten();
         objects.map_ok(|object| (object.location.into(), object.size)).map_err(String::from).boxed()
     }
 
     /// Some buckets give each write a version's id, and yet keep no versions.
     async fn keeps_versions(&self) -> Result<bool, String> {
-        let probing = self.request(async |it| {
-            let probe = PROBE.into();
-            let version = it.s3.put(&probe, PROBE.into()).await?.version;
-            it.s3.delete(&probe).await.map(|()| version.filter(|version| version != "null"))
-        });
-        let Some(version) = probing.await? else { return Ok(false) };
+        let version = self.put_version(PROBE, PROBE.into()).await?;
+        self.delete(PROBE.into()).await?;
+        let Some(version) = version.filter(|version| version != "null") else { return Ok(false) };
         let unlisted =
             |why| format!("the bucket's versions can't be listed, so nothing deleted could be read: {why}");
-        if !self.versions(PROBE).await?.map_err(unlisted)?.contains(&version) {
+        if self.find_version(PROBE, |id| id == version).await?.map_err(unlisted)?.is_none() {
             return Ok(false);
         }
-        Ok(self.get_version(PROBE.into(), Some(version), 0..PROBE.len() as u64).await? == PROBE)
+        Ok(self.get_version(PROBE, Some(version), 0..PROBE.len() as u64).await? == PROBE)
     }
 
     async fn delete(&self, name: String) -> Result<(), String> {
-        Ok(self.request(async move |it| it.s3.delete(&name.into()).await).await?)
+        match self.request(&name, |it, path| async move { it.s3.delete(&path).await }).await {
+            // An earlier try may have deleted it.
+            Ok(()) | Err(Unread::Missing(_)) => Ok(()),
+            Err(why) => Err(why.into()),
+        }
     }
 }

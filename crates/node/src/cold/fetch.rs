@@ -1,6 +1,7 @@
 //! Fetches chunks, and checks them. Nothing from a bucket reaches a file or a reader in any other way.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +11,9 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_env::{Bucket, Env, Lane, Task, Unread};
+use shoal_format::Ino;
 use shoal_format::block::VolumeId;
-use shoal_format::cold::{CHUNK_BYTES, Chunk};
+use shoal_format::cold::{CHUNK_BYTES, Chunk, Neighbours};
 use tokio::sync::Semaphore;
 
 use crate::state::Core;
@@ -42,6 +44,16 @@ pub struct Tier {
 
 type Fetch = Shared<Task<Result<Bytes>>>;
 
+fn unreadable(why: String) -> Error {
+    tracing::warn!("a released file can't be read: {why}");
+    Error::Cold(why)
+}
+
+fn verified(stored: &Result<Bytes>, verify: impl Fn(&[u8]) -> Result<&[u8], String>) -> Result<Bytes> {
+    let stored = stored.clone()?;
+    Ok(stored.slice_ref(verify(&stored).map_err(unreadable)?))
+}
+
 impl Tier {
     pub(super) fn new(core: &Core, bucket: Arc<dyn Bucket>, origin: &[u8]) -> Self {
         let copy = core.volume.arbiter().copy().map_or(0, |copy| copy.id);
@@ -59,9 +71,27 @@ impl Tier {
     }
 
     pub(super) fn fetch(&self, chunk: Chunk) -> Task<Result<Bytes>> {
-        let (bucket, volume, outages) = (self.bucket.clone(), self.volume, self.outages.clone());
+        let (volume, (name, bytes)) = (self.volume, chunk.place(self.volume));
+        let reading = self.get(name, bytes);
+        self.env
+            .start(Lane::Bulk, async move { verified(&reading.await, |stored| chunk.verify(volume, stored)) })
+    }
+
+    /// The data of each, by one request.
+    pub(super) fn fetch_together(&self, group: Neighbours) -> Task<Vec<(Ino, Chunk, Result<Bytes>)>> {
+        let (volume, reading) = (self.volume, self.get(group.object.clone(), group.bytes.clone()));
         self.env.start(Lane::Bulk, async move {
-            let (name, bytes) = chunk.place(volume);
+            let stored = reading.await;
+            let each = |&(ino, chunk): &(Ino, Chunk)| {
+                (ino, chunk, verified(&stored, |stored| group.verify(volume, chunk, stored)))
+            };
+            group.chunks.iter().map(each).collect()
+        })
+    }
+
+    fn get(&self, name: String, bytes: Range<u64>) -> impl Future<Output = Result<Bytes>> + use<> {
+        let (bucket, outages) = (self.bucket.clone(), self.outages.clone());
+        async move {
             let stored = bucket.get_any_version(name.clone(), bytes).await.map(|(stored, is_deleted)| {
                 if is_deleted {
                     tracing::warn!("the object {name} was read from its deleted version; run `shoal check`");
@@ -69,12 +99,8 @@ impl Tier {
                 stored
             });
             outages.fetch_add(matches!(stored, Err(Unread::NoBucket(_))).into(), Relaxed);
-            stored
-                .map_err(String::from)
-                .and_then(|stored| Ok(stored.slice_ref(chunk.verify(volume, &stored)?)))
-                .inspect_err(|why| tracing::warn!("a released file can't be read: {why}"))
-                .map_err(Error::Cold)
-        })
+            stored.map_err(|why| unreadable(why.into()))
+        }
     }
 
     /// Also says whether it had been asked for before.

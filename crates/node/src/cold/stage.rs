@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_format::cold::{Chunk, Cold};
+use shoal_format::cold::{CHUNK_BYTES, Chunk, Cold, Neighbours};
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::snapshot::Problem;
@@ -19,6 +19,11 @@ use super::{FILES_AT_ONCE, Moved};
 use crate::ops::{ACCESS_ACL, File, each_sector};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Caller, Error, Node, Result};
+
+/// The most that one request reads for small files that share an object.
+const GROUP_BYTES: u64 = 2 * CHUNK_BYTES;
+
+type Fetched = (Chunk, Result<Bytes>);
 
 /// How many bytes are still to come of each file that this node is staging.
 #[derive(Default)]
@@ -46,9 +51,26 @@ impl Arrivals {
 impl Node {
     /// Brings back those of these files that are offline. That is durable when this returns.
     pub async fn stage(&self, inos: &[Ino], caller: &Caller) -> Result<Moved> {
-        let stage = |ino| async move { (ino, self.stage_for(ino, caller).await) };
         let staging = self.core.durably(|| async {
-            let mut outcomes = stream::iter(inos.to_vec()).map(stage).buffer_unordered(FILES_AT_ONCE);
+            let survey = |ino| async move { (ino, self.only_chunk(ino, caller).await) };
+            let surveyed: Vec<_> =
+                stream::iter(inos.to_vec()).map(survey).buffered(FILES_AT_ONCE).collect().await;
+            let (mut small, mut others) = (Vec::new(), Vec::new());
+            for (ino, chunk) in surveyed {
+                match chunk {
+                    Ok(Some(chunk)) => small.push((ino, chunk)),
+                    outcome => others.push((ino, outcome.map(|_| None))),
+                }
+            }
+            let groups = Neighbours::group(self.core.volume.id(), small, GROUP_BYTES);
+            let fetch = |group| self.core.tier().expect("the survey has seen it").fetch_together(group);
+            let fetched = stream::iter(groups).map(fetch).buffered(CHUNKS_AHEAD).flat_map(stream::iter);
+            let files =
+                fetched.map(|(ino, chunk, data)| (ino, Ok(Some((chunk, data))))).chain(stream::iter(others));
+            let stage = |(ino, at_hand): (Ino, Result<Option<Fetched>>)| async move {
+                (ino, async { self.stage_with(ino, at_hand?).await }.await)
+            };
+            let mut outcomes = files.map(stage).buffer_unordered(FILES_AT_ONCE).boxed();
             let outages = || self.core.cold.get().map(|tier| tier.outages.load(Relaxed));
             let (mut moved, before) = (Moved::default(), outages());
             while let Some((ino, outcome)) = outcomes.next().await {
@@ -64,14 +86,21 @@ impl Node {
         staging.await
     }
 
-    async fn stage_for(&self, ino: Ino, caller: &Caller) -> Result<u64> {
+    /// The chunk of a small file that can be staged. It fails if the caller may not stage the file.
+    async fn only_chunk(&self, ino: Ino, caller: &Caller) -> Result<Option<Chunk>> {
         let judging = self.core.transact(Effect::Reads, |txn| {
             let file = File::load(txn, ino, Intent::Pass)?;
             let may_read = caller.reads_everything
                 || caller.may(Caller::READ, &file, file.xattr(txn, ACCESS_ACL)?.as_deref());
-            Ok(may_read || !file.is_offline())
+            let small = file.cold().and_then(Cold::offline).filter(|(replica, _)| replica.len <= CHUNK_BYTES);
+            Ok((
+                may_read || !file.is_offline(),
+                small.and_then(|(replica, offline)| replica.chunks(offline).next()),
+            ))
         });
-        if judging.await? { self.stage_file(ino).await } else { Err(Error::Denied) }
+        let (is_allowed, chunk) = judging.await?;
+        let can_stage = self.core.tier().is_ok() && self.core.image.is_none();
+        if is_allowed { Ok(chunk.filter(|_| can_stage)) } else { Err(Error::Denied) }
     }
 
     /// Stages a file that is about to be read. Where there is no room for it, it is read from the bucket instead.
@@ -84,6 +113,10 @@ impl Node {
 
     /// Gives how many bytes were offline. It begins only if all of them fit.
     pub(super) async fn stage_file(&self, ino: Ino) -> Result<u64> {
+        self.stage_with(ino, None).await
+    }
+
+    async fn stage_with(&self, ino: Ino, at_hand: Option<Fetched>) -> Result<u64> {
         let look = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.cold().and_then(Cold::offline));
         let Some((replica, mut offline)) = self.core.transact(Effect::Reads, look).await? else {
             return Ok(0);
@@ -93,6 +126,9 @@ impl Node {
             return Err(Problem::ReadOnly.into());
         }
         let left = tier.arrivals.admit(ino, bytes, Box::pin(self.usage()).await?.available_bytes)?;
+        if let Some((chunk, data)) = at_hand.filter(|(chunk, _)| chunk.replica == replica) {
+            offline = self.core.transact(Effect::Adds, |txn| stage_chunk(txn, ino, chunk, &data)).await?;
+        }
         while !offline.is_empty() {
             // In stretches, so that a huge file doesn't keep the others waiting for their turns.
             let chunks = Vec::from_iter(replica.chunks(offline.clone()).take(16 * CHUNKS_AHEAD));
