@@ -1,4 +1,4 @@
-# U18: a copy by NFS or SMB drops or changes tags without a word (open)
+# U18: a copy by NFS or SMB drops or changes tags without a word (open for SMB)
 
 **Found by** a review of the documents, and an independent test of the exports.
 
@@ -9,4 +9,7 @@ By its source, release 6.5 lacks them too. We built release 7.0, and the trial p
 
 **Not tried.** Whether Ganesha unlinks another node's file when a creating open fails late.
 
-**Tests.** `copy-by-nfs-drops-tags` and `copy-by-smb-changes-tags` are expected to fail.
+**Tests.** `copy-by-smb-changes-tags` is expected to fail.
+
+**Since 0.4.0** the unit runs `packaging/check-ganesha`, which refuses a release before 7 unless the operator has set `SHOAL_NFS_WITHOUT_TAGS=yes`. It goes by the release, and refuses one that it can't read. Looking for `fgetxattr` among the module's symbols was tried, and tells nothing: Debian's 4.3 has those too. A trial copy would need an NFS client on the gateway.
+`copy-by-nfs-drops-tags` now runs that check first, so with Ganesha 4.3 it passes by the refusal. `nfs-unit-refuses-an-old-ganesha` tests the check. SMB is as it was.
