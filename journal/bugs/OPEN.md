@@ -18,7 +18,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F935 | If Ganesha or its mount restarts, an NFS client that held a lock file gets errors only for that file. It can overwrite another node's update of the files that the lock guarded. Lock the file that you change | [Only](F935-nfs-client-under-a-lost-lock-file.md) by failing every client's calls: it happens on ext4 too | `nfs-client-works-on-under-a-lost-lock-file` |
 | F937 | While a program on an SMB client has a file open, others there that open its name in the same way get that file, even after a node has replaced it. Their writes go to the former file. Close it first | [Not in Shoal](F937-smb-opens-a-replaced-file.md): it happens on ext4 too | `smb-opens-a-replaced-file` |
 | F939 | If Linux's SMB client is denied a rename, it still deletes the file that would have been replaced. That happens if the user may not move the file, or if a program there has the target open. So `perl -i` loses both versions. Use `mv -n`, and edit through a mount or NFS | [Not in Shoal](F939-smb-refused-rename-deleted-its-target.md): it happens on ext4 too | `smb-denied-rename-deletes-the-target`, `smb-rename-over-an-open-file-deletes-it` |
-| U18 | A copy by NFS loses its tags, even with `cp -a`, and nothing says so. One by SMB loses empty tags, and merges keys that differ only in case. Copy through a mount | [Not in Shoal](U18-copy-by-nfs-drops-tags.md): both happen on ext4 too. Ganesha 7.0 keeps the tags | `copy-by-nfs-drops-tags`, `copy-by-smb-changes-tags` |
+| U18 | A copy by SMB loses empty tags, and merges keys that differ only in case. Copy through a mount | [Not in Shoal](U18-copy-by-nfs-drops-tags.md): it happens on ext4 too | `copy-by-smb-changes-tags` |
 | K5 | `umount` of a copy of a mount returns without saving stores to mappings, and changes from before the node noticed a copy. It doesn't notice a new namespace's copy at the same place, an overlay's, nor one outside its process namespace. The mount's own `umount` saves all, [if its node may use `acct`](../../docs/differences.md#syncing). Run `sync` on the mount first | [Only](K5-umount-beside-a-copy.md) by committing every change on every mount | `unheard-umount` |
 | K6 | While another node is using a mapped file, a direct read into it from another file system or mount can show a moment after it has returned: on other nodes, and on its own if another thread there used the same page meanwhile. It then undoes a store to a mapping, of that moment, which put back a byte's old value. Sync, close or unlock first. A read that outlasts a second and 256 more handovers of the file fails the next sync, but is lost unseen if it ends in the [microsecond](../../docs/internals/coherence.md#direct-reads-into-a-mapping) when its page is let go | No. [No daemon can keep both](L600-watches-that-end.md) the read and the store, and an error would fail programs that lose nothing | `direct-read-shows-late`, `direct-read-undoes-a-store` |
 | T951 | If the store or every server stands still for most of a lease, a mount with many dirty pages has a second to drop them. On a machine that is far overloaded it may fail to, and is then ended, with its unsynced stores. Raise `lease` there | [No](T951-a-stall-ended-a-busy-mount.md): with no leader to ask, the pages would go stale | `store-stall-ends-a-busy-mount` |
@@ -27,7 +27,8 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | U10 | From reading only: a revoked machine that takes over the first store's address can pose as the volume to a process that has never heard of the revocation. The cluster's key can't be revoked, so [give each machine its own](../../docs/deploying.md#a-key-for-each-machine). Searches don't ask security modules about each file. An unseen user 0 without capabilities can move a directory that another node has just put in place of its own | None is known | None: [not reproduced](U10-revocations-and-security-modules.md) |
 | S27 | Outside the mount's PID namespace, user 0 can list the names of `trusted.` attributes without `CAP_SYS_ADMIN`, though not read them. The kernel sends the same request for both. Run the node in the machine's own namespace | [No](S27-names-of-trusted-attributes.md), except by failing root's `cp -a` | `unseen-root-lists-trusted-names` |
 | F142 | A mount that covers a file stays on the old name if another node renames that file. The file can then be read under its new name. Cover its directory instead | [Perhaps](F142-mount-on-a-renamed-file.md), if nodes followed the names of files as they do those of directories | `mount-on-a-renamed-file` |
-| F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): deny the directory's permissions, and not its name | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
+| F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): denying the directory's permissions was tried, and let a masked file be reached. Look for the mount in every namespace | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
+| G15 | A write of part of a block of a released file waits for S3, and meanwhile holds up `chmod`, `mv` and `rm` of that file on its node, and then its directory. Stage the file first | [Yes](../decisions/142-sorting-s3s-answers.md), with a new feature: store the block with its gaps noted | `waiting-for-a-released-file` |
 | | **Wrong answers** | | |
 | F110 | `IN_CLOSE_WRITE` comes when a mapped file's descriptor is closed, and not after its last store. A read lease is granted meanwhile. Unmap before closing | [None](F110-closed-while-mapped.md) that fails no other program | `closed-for-writing-while-mapped` |
 | F111 | On a mount that root didn't make, and to which its node has no path, an unseen caller can win a `rename` that another node has won too. It must be starved for a quarter of a second, while another caller finds the file by a new name. Don't move or detach such a mount | [Only](F111-rename-wins-twice.md) by refusing that file for good | `long-starved-rename-wins-twice-on-a-detached-mount` |

@@ -20,6 +20,8 @@ Versions and addresses are let through, and so are `B3` and `12A` among whole nu
 
 **Twenty faults.** Faults of rows, of files and of columns are gathered and sorted by row. Reading stops at the twenty-first, so an endless input ends. Faults of columns are then left out, since half a column could give false ones.
 
+**Tried on 74 variants** of a small manifest, as people and spreadsheets save them. Five spellings of dates gave the same instants as the original. Brackets, a trailing minus, full-width digits and `#DIV/0!` were refused by name. Whole columns of serial numbers for dates, or of numbers with units, are stored as typed, since nothing in them says what they are.
+
 **Cost.** Some manifests that were accepted need `--verbatim`, which holds for all columns. An option for one column would be the next step.
 
 **Tests.** `import-takes-a-cameras-date`, the manifest's unit tests, and `e2e/import`. Unit tests that expected `March 5, 2024` and the like to be refused now have a named zone or a short year.

@@ -28,4 +28,4 @@ Linux takes the inode's lock before it sends a write, and `chmod`, `rename` and 
 | Have the kernel start the write again | FUSE has no such answer |
 | Stage at each `open` for writing | It brings back F704 for Ganesha, stages a terabyte for one append, and misses a file that is released while open |
 | Answer first, and finish in memory | The node couldn't give the inode up until S3 answers, so other nodes would wait instead |
-| **Store the sector with its gaps noted** | The one that works. A field of the inode lists the bytes of stored sectors that are still the replica's. Writes subtract from it, reads lay the chunk over it, and staging fills it. An older node would read zeros there, so it needs a feature, and the simulation's tests of it |
+| **Store the sector with its gaps noted** | The one that works. A field of the inode lists the bytes of stored sectors that are still the replica's. Writes subtract from it, reads lay the chunk over it, and staging fills it. An older node would read zeros there, so it needs a feature, a way for a transaction to know that it is on, and tests in the simulation |
