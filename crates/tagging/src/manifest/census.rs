@@ -43,7 +43,7 @@ pub struct Census {
     dates: u64,
     /// Cells that are one number with something around it: `3009.7 m`, `(11.98)`.
     quantities: u64,
-    /// Other cells that start with a digit.
+    /// Other cells that start with a digit, or have a year.
     codes: u64,
     /// The rest. One without digits counts once, since it may stand for every missing value.
     texts: u64,
@@ -82,7 +82,7 @@ impl Census {
         }
         let count = match value {
             _ if is_quantity(value) => &mut self.quantities,
-            _ if value.starts_with(|it: char| it.is_numeric()) => &mut self.codes,
+            _ if value.starts_with(|it: char| it.is_numeric()) || has_year(value) => &mut self.codes,
             _ => &mut self.texts,
         };
         *count += 1;
@@ -131,6 +131,10 @@ fn is_quantity(text: &str) -> bool {
             .filter(|it| it.contains(char::is_alphabetic))
             .unwrap_or(unit)
             .contains(char::is_numeric)
+}
+
+fn has_year(text: &str) -> bool {
+    text.split_whitespace().any(|word| word.len() == 4 && matches!(word.parse(), Ok(1800..2100)))
 }
 
 /// Like `1.2.3`, `v1.2`, `2.0-rc1` or an address. `1.234.567` is more likely a number.
