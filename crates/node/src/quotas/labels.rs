@@ -16,8 +16,9 @@ use crate::txn::{Step, Txn};
 /// Each link's directory must be locked. So of a file with more, the rest are read only if its label may have lost its
 /// last name. Otherwise that label stands for them, and the file is taken to straddle.
 const LINKS_READ: usize = 32;
-/// The most directories that are climbed through, to learn what the labels and the news don't say yet.
-const MOST_CLIMBED: usize = 256;
+/// The most names that are read, and directories that are climbed through, to learn what the labels and the news don't
+/// say yet. That is twice as deep as a path can name. Each is locked, and each miss runs the transaction again.
+const MOST_SEARCHED: usize = 4096;
 
 impl File {
     /// Comes before it gets a name in `dir`, for which it may lose one in another.
@@ -25,19 +26,21 @@ impl File {
         if self.is_wholly_in(dir.label.tree) {
             return Ok(());
         }
-        let dirs = self.dirs_of_names(txn)?;
-        txn.former_dirs.push(dirs);
+        if txn.state.quotas.table.all.values().any(|quota| quota.is_filling) {
+            let dirs = self.dirs_of_names(txn)?;
+            txn.former_dirs.push(dirs);
+        }
         self.follow(txn, dir, lost, Depth::InnerTrees)
     }
 
-    fn dirs_of_names(&self, txn: &mut Txn) -> Step<Option<Vec<Ino>>> {
+    fn dirs_of_names(&self, txn: &mut Txn) -> Step<Vec<Ino>> {
         let mut dirs = vec![self.parent];
         if !self.is_dir() && self.nlink > 1 {
-            for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), LINKS_READ + 1)? {
+            for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), MOST_SEARCHED)? {
                 dirs.push(link.as_link()?.0);
             }
         }
-        Ok((dirs.len() <= LINKS_READ + 1).then_some(dirs))
+        Ok(dirs)
     }
 
     pub(super) fn follow(&mut self, txn: &mut Txn, dir: &File, lost: Option<Ino>, depth: Depth) -> Step<()> {
@@ -103,7 +106,8 @@ impl File {
         let are_settled = innermost.iter().all(|tree| quota(*tree).is_some_and(|it| !it.is_filling));
         for tree in innermost.clone().into_iter().filter(|_| !are_settled) {
             if innermost.len() > 1 && innermost.contains(&tree) {
-                let above = ancestry(txn, tree)?;
+                let mut above = BTreeSet::new();
+                climb(txn, tree, Ino::ROOT, &mut above)?;
                 innermost.retain(|other| *other == tree || !above.contains(other));
             }
         }
@@ -153,13 +157,14 @@ impl File {
 }
 
 impl Txn<'_> {
-    /// For a tree that is filling: whether it may have held each file that is being moved or linked, without counting that yet.
-    pub(super) fn may_have_been_in(&mut self, subject: Subject) -> Step<bool> {
+    /// For a tree that is filling: whether it is seen to have held each file that is being moved or linked, though it may
+    /// not count that yet. A file for which the search is too long is taken to come from outside.
+    pub(super) fn has_been_in(&mut self, subject: Subject) -> Step<bool> {
         let (Subject::Tree(tree), Liability::Settled) = (subject, self.liability) else { return Ok(false) };
-        'files: for dirs in self.former_dirs.clone().into_iter().flatten() {
+        'files: for dirs in self.former_dirs.clone() {
+            let mut outside = BTreeSet::new();
             for dir in dirs {
-                let above = ancestry(self, dir)?;
-                if above.contains(&tree) || above.last() != Some(&Ino::ROOT) {
+                if climb(self, dir, tree, &mut outside)? {
                     continue 'files;
                 }
             }
@@ -169,17 +174,13 @@ impl Txn<'_> {
     }
 }
 
-/// `dir` and those above it. It ends with the root, unless that is too far or `dir` has gone.
-fn ancestry(txn: &mut Txn, mut dir: Ino) -> Step<Vec<Ino>> {
-    let mut all = vec![dir];
-    while dir != Ino::ROOT
-        && all.len() < MOST_CLIMBED
-        && let Some(file) = File::find(txn, dir, Intent::Pass)?.filter(|file| file.nlink > 0)
-    {
+/// Whether `goal` is `dir`, or above it. Adds the directories on the way to `passed`, and stops at one that is there already.
+fn climb(txn: &mut Txn, mut dir: Ino, goal: Ino, passed: &mut BTreeSet<Ino>) -> Step<bool> {
+    while passed.len() < MOST_SEARCHED && passed.insert(dir) && dir != goal && dir != Ino::ROOT {
+        let Some(file) = File::find(txn, dir, Intent::Pass)?.filter(|file| file.nlink > 0) else { break };
         dir = file.parent;
-        all.push(dir);
     }
-    Ok(all)
+    Ok(dir == goal)
 }
 
 fn label_of(txn: &mut Txn, dir: Ino) -> Step<Label> {

@@ -218,7 +218,7 @@ impl Txn<'_> {
             }
             let grows_back = resized
                 .is_some_and(|(ino, from, to)| quotas.overwrites.allows((subject, &quota), ino, from, to));
-            if grows_back || !refuses(&quota, more) || quota.is_filling && self.may_have_been_in(subject)? {
+            if grows_back || !refuses(&quota, more) || quota.is_filling && self.has_been_in(subject)? {
                 must_tell |= !grows_back && self.state.quotas.overwrites.take((subject, &quota), more.bytes);
                 let is_used_up = |used| refuses(&Quota { used, ..quota }, Amount::DIRECTORY);
                 uses_one_up |= is_used_up(quota.used + more) && !is_used_up(quota.used);

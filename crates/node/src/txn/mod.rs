@@ -79,8 +79,8 @@ pub struct Txn<'a> {
     /// Its change to the totals.
     pub sums: SmallVec<[(Line, Amount); 2]>,
     pub liability: crate::quotas::Liability,
-    /// For each file that it moves or links into another tree, the directories that held it. `None` if those are too many to read.
-    pub former_dirs: Vec<Option<Vec<Ino>>>,
+    /// While any tree is filling: for each file that it moves or links into another tree, the directories that held it.
+    pub former_dirs: Vec<Vec<Ino>>,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
     passes_recall: Option<Ino>,
     /// See [`crate::items::changes::Changes::reshapes`].
