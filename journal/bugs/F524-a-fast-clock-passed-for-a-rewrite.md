@@ -22,3 +22,5 @@ It did the same with right clocks, if a spoilt file had been put right by `cp -a
 
 **A regression.** The fix also kept a second copy of a file that was rewritten after passing damage, and later runs exited with 1 (`backups-fail-after-passing-damage`). The list of exceptions now notes when only damage is suspected. No repair or restore has then put an older version in a file's place, so a rewrite replaces its copy.
 Our first mend covered only a list of changes that fails. Listed damage is also taken for a repair that may be under way, so it counts as damage alone only on a volume that was never repaired. On others the second copy is still kept, until `--repair`.
+
+**Mended in 0.4.0.** Both exemptions by date lost files (G1), and are gone. [The rule that replaced them](../decisions/130-one-rule-for-letting-go-of-a-copy.md) goes by inodes, and needs no note of whether a repair is under way. The test is `backup-after-passing-damage-on-a-repaired-volume`.

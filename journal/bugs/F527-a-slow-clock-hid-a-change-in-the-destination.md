@@ -14,4 +14,4 @@
 
 **Limits.** A write by such a clock still passes if it keeps the size and its `mtime` is set back. As with [rot](U7-rotten-backups-and-returning-snapshots.md), only `--repair` would tell.
 
-**Still open** (`backup-onto-shoal-undoes-a-slow-clocks-change`). If the backup's snapshot is gone, only times can tell, so such a change passes for the backup's own file and is replaced. To doubt every file instead would keep all that users have deleted or rewritten, and fail each such run on a Shoal destination though nobody had touched it. That wasn't built.
+**Mended in 0.4.0** (`backup-onto-shoal-undoes-a-slow-clocks-change`). If the backup's snapshot is gone, only times can tell, so such a change passes for the backup's own file and is replaced. Such a run now doubts every file. The cost: on a FUSE destination whose snapshot is gone, all that users have deleted or rewritten since the last run is kept and named, though nobody may have touched the destination. A change that keeps size and `mtime` is found when its file is [read back](../decisions/131-backups-are-read-back-in-turn.md).

@@ -8,7 +8,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | | **Losses** | | |
 | F605 | A store with `--copy` takes a second path to its original, if only 0.2.0 has served that. A drill then changes the original. Upgrade first, or check each `--disk` of a copy | [No](F605-a-drill-on-the-original-itself.md): 0.2.0 left nothing that tells it from a snapshot | `drill-on-the-last-releases-directory` |
 | F606 | If an upgrade from format 7 is undone from a copy, the abandoned disk still opens for this release, without the later syncs. Delete it | [No](F606-a-replaced-disk-opened-again.md): that release kept no notes | `abandoned-upgrade-of-format-7-opens-again` |
-| F527 | If a backup's snapshot is gone, a run undoes others' changes in the destination whose `ctime` is from before the last run, as by a Shoal node with a slow clock. Keep nothing else in a destination | [Only](F527-a-slow-clock-hid-a-change-in-the-destination.md) by keeping every deleted or rewritten file in such runs | `backup-onto-shoal-undoes-a-slow-clocks-change` |
 | L36 | A snapshot of a whole machine, with its state directories and under the same names, becomes the volume and takes its added disks. It can't be told from a loss of power. [Claim it as a copy](../../docs/restoring.md) before it is used | [No](L36-snapshot-takes-added-disk.md) | `snapshot-of-a-whole-machine` |
 | D30 | If a disk goes back in time together with all its witnesses' state directories, it opens without the later synced changes. [Leave the witnesses out of backups](../../docs/restoring.md#witnesses) | [No](D30-D35-limits-that-are-bugs.md) | `witnesses-go-back-with-the-disk` |
 | D31 | Witnesses that a claim left out can still open the disk that was left with them. There are then two volumes, and each lacks what is saved to the other. Stop those stores and servers | [No](D30-D35-limits-that-are-bugs.md), unless they meet a process that knows of the claim | `witnesses-left-out-of-a-claim` |
@@ -39,12 +38,10 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F909 | By SMB, a listing is cut short with no error if the gateway's node dies meanwhile. While any client has a file open, `stat` misses another node's change of its `mtime`. Run `rsync --delete` on a mount | [Both are Samba's own](F909-smb-listings-and-times.md): they happen on ext4 too | `smb-listing-cut-short-by-a-dead-mount`, `smb-gives-an-old-mtime` |
 | F933 | An SMB client's `flock` ends when another program on that client opens the file in the same way, and closes it. Use `lockf` | [Not in Shoal](F933-smb-flock-ends-at-anothers-close.md): it happens on ext4 too | `smb-flock-ends-at-anothers-close` |
 | F934 | An NFS client's exclusive lock on a range stays shared for nodes, if it had that lock before and lowered it along with a larger range. Unlock first | [Not in Shoal](F934-nfs-lock-stays-shared.md): it happens on ext4 too | `nfs-lock-stays-shared` |
-| U7 | `shoal backup` calls a destination equal though its disk has rotted. Use `--repair` now and then | [Only](U7-rotten-backups-and-returning-snapshots.md) by reading all of it in each run, as `--repair` does | `backup-onto-a-rotten-disk` |
 | F423 | `shoal changes` calls a file written if it was tagged or renamed, and also partly staged or released by 0.2.0. Compare its contents | [Only](F423-moved-data-was-called-written.md) by reading it from the bucket | `changes-calls-the-last-releases-move-a-write` |
 | D32 | A `write` of over 1 MiB can be mixed with another node's, even with `O_APPEND`. Take a file lock round it | [None is known](D30-D35-limits-that-are-bugs.md) | `long-appends-interleave` |
 | D33 | `inotify` and leases see only their own node, so `F_SETLEASE` grants a write lease on a file that is open elsewhere. Use file locks, and `shoal changes` | [None is known](D30-D35-limits-that-are-bugs.md) | `lease-ignores-another-node` |
 | D3 | If a running program's machine is cut off beyond `absence_timeout`, other nodes can write to its file with no `ETXTBSY`. Replace programs by `rename` | [No](D3-running-program-overwritten.md): it looks like a loss of power | `running-program-cut-off-for-too-long` |
-| F233 | While a quota is set or removed around a full tree, a file with over 33 names, or over 256 levels deep, can be moved or linked into that tree. Set the outer quota first | [Perhaps](F233-an-outer-quota-lifted-an-inner-one.md): read them all | None yet |
 | D2 | After a truncation, a private mapping keeps the pages beyond the new end that it had stored to. A local file system drops them. Map the file again | Only by giving up [the hidden mount](../decisions/pages-on-a-hidden-mount.md) | `private-page-outlasts-a-truncation` |
 | U9 | If a firewall keeps the servers from a warden's port, a leader doesn't wait for a node that was stopped with its warden before that server started. Mapped pages there go stale. Let the servers reach every port of the nodes | [No](U9-warden-behind-a-firewall.md): it looks like a loss of power | `warden-behind-a-firewall-and-a-new-server` |
 | K20 | `RWF_NOAPPEND` at an end that another node has just moved can append, since its request is the same as a plain write's. That takes a caller that the node can't see, or an `io_uring` entry that is used again for the same bytes ([the cases](../../docs/differences.md#limits-of-the-platform)). Open without `O_APPEND` | Only [an error](W20-unseen-noappend.md#what-is-the-platforms), which would fail plain appends in containers too. Telling every appender of sizes would narrow it | `hidden-noappend-in-a-race`, `noappend-beside-its-twin` |
@@ -74,7 +71,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F237 | While the file system beneath one sparse disk is full, files get `ENOSPC` though a disk is added elsewhere. Make room there, or then empty the full disk with `shoal remove-disk N --empty-only` | [Yes](F237-a-new-disk-beside-a-full-host.md): give out no space on that disk | `adding-a-disk-makes-no-room-on-a-full-host` |
 | F420 | A process in its own user namespace can't read a snapshot unless it has the volume's root mounted. Mount that | [None is known](F408-snapshots-ignore-masks.md) that keeps masks | `rootless-sandbox-cant-read-a-snapshot` |
 | F327 | New in 0.3.0: a program that ends while its node is paused or cut off still counts as running, and writes to it give `ETXTBSY`. That lasts until the node is back, has exited, or is absent for `absence_timeout`. Replace programs by `rename` | [Only](F327-an-ended-program-stays-busy.md) by letting such a node's running programs be overwritten | `ended-program-of-a-paused-node-stays-busy` |
-| F524 | On a volume that was ever repaired, a file that is rewritten after passing damage is kept twice in its backup, and runs exit with 1. Remove the `.shoal-kept-` copy, or use `--repair` | [Yes](F524-a-fast-clock-passed-for-a-rewrite.md): note whether a repair is under way | None yet |
 | D34 | `fallocate` reserves nothing, so a write to its range can give `ENOSPC`. Keep room free | [Yes](D30-D35-limits-that-are-bugs.md) for the first write, with a ledger of reserved space | `allocated-room-is-taken` |
 | D35 | An unseen wait for an open file description lock gives `EDEADLK` if two descriptions wait for each other, though another thread would have let one go. Make it again | [None is known](D35-description-locks-and-deadlock.md) | `unseen-description-locks-get-a-false-deadlock` |
 | H610 | If a node lacks tracefs or `perf_event_open`, a mapped file that it keeps storing to while another node uses it gets ever slower, and within minutes syncs give `EIO` though nothing is lost. `shoal mount` says so as it starts. Allow that call, or use a kernel with tracepoints | [None is known](H610-watches-that-never-end.md) | `sync-fails-without-perf-events` |

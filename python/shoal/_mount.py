@@ -88,7 +88,7 @@ class _Paths:
 class Backup(NamedTuple):
     """What `Mount.backup` has done."""
 
-    #: The destination is equal to this one.
+    #: The destination has all changes up to this one.
     snapshot: str
     #: What had to be copied.
     files: int

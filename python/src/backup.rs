@@ -24,7 +24,7 @@ pub fn backup(
         return Err(value_error(format!("`jobs` is from 1 to {MAX_JOBS}")));
     }
     in_thread(py, Progress::default(), move |progress| {
-        let snapshot = shoal_backup::backup(&mount, &dest, &options, progress)?;
+        let snapshot = shoal_backup::backup(&mount, &dest, &options, progress)?.snapshot;
         Ok((snapshot, progress.files.load(Relaxed), progress.bytes.load(Relaxed)))
     })
 }

@@ -1,14 +1,14 @@
 //! What a run that has left exceptions says at its end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 /// For each cause.
 const MOST_NAMES: usize = 100;
 
-/// By cause: some of the paths, and how many there are.
+/// By cause: some of the paths, and how many more there are.
 #[derive(Default)]
-pub struct Complaints(BTreeMap<(ErrorKind, String), (Vec<String>, usize)>);
+pub struct Complaints(BTreeMap<(ErrorKind, String), (BTreeSet<String>, usize)>);
 
 pub fn is_lack_of_room(kind: ErrorKind) -> bool {
     matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
@@ -21,11 +21,13 @@ pub fn is_of_damage(error: &io::Error) -> bool {
 
 impl Complaints {
     pub fn add(&mut self, path: &[u8], error: &io::Error) {
-        let (names, count) = self.0.entry((error.kind(), error.to_string())).or_default();
-        *count += 1;
+        let (names, more) = self.0.entry((error.kind(), error.to_string())).or_default();
+        // Users choose the names, which must not steer root's terminal.
+        let name = String::from_utf8_lossy(path).escape_debug().to_string();
         if names.len() < MOST_NAMES {
-            // Users choose the names, which must not steer root's terminal.
-            names.push(String::from_utf8_lossy(path).escape_debug().to_string());
+            names.insert(name);
+        } else if !names.contains(&name) {
+            *more += 1;
         }
     }
 
@@ -40,9 +42,9 @@ impl Complaints {
 
     pub fn into_result(self) -> io::Result<()> {
         let Some(&(kind, _)) = self.0.keys().next() else { return Ok(()) };
-        let causes = self.0.into_iter().map(|((_, cause), (mut names, count))| {
-            names.sort();
-            names.extend((count > MOST_NAMES).then(|| format!("and {} more", count - MOST_NAMES)));
+        let causes = self.0.into_iter().map(|((_, cause), (names, more))| {
+            let names =
+                Vec::from_iter(names.into_iter().chain((more > 0).then(|| format!("and {more} more"))));
             format!("{}: {cause}", names.join(", "))
         });
         let causes = Vec::from_iter(causes).join(". ");

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
@@ -18,11 +19,13 @@ use rustix::io::Errno;
 use shoal_format::Ino;
 
 use crate::complaints::{Complaints, is_of_damage};
+use crate::disposal::Leave;
 use crate::exceptions::{Exceptions, Reason};
 use crate::kept_attributes::is_keeper;
 use crate::marker::Marker;
 use crate::source::paths_of;
 use crate::staging::Staging;
+use crate::succession::Succession;
 use crate::tree::{Entry, Place, Tree, depth, split};
 use crate::{Backup, Progress, about};
 
@@ -32,7 +35,13 @@ pub struct Copier<'a> {
     pub staging: &'a Staging<'a>,
     /// As it was before this attempt.
     pub marker: Marker,
-    progress: &'a Progress,
+    pub progress: &'a Progress,
+    /// A list of changes accounts for all but the `known` exceptions.
+    pub has_changes: bool,
+    /// The operator has asked for a repair.
+    pub removes_kept: bool,
+    pub succession: Option<Succession>,
+    pub is_any_unreadable: OnceLock<bool>,
     /// Most FUSE daemons never hear of [`Tree::sync`].
     syncs_each_file: bool,
     /// The exceptions as this attempt began, and those that it has found.
@@ -68,6 +77,10 @@ impl<'a> Copier<'a> {
             staging,
             marker,
             progress,
+            has_changes: false,
+            removes_kept: false,
+            succession: None,
+            is_any_unreadable: OnceLock::new(),
             syncs_each_file,
             known,
             found,
@@ -76,6 +89,12 @@ impl<'a> Copier<'a> {
             surplus,
             unfinished_directories,
         })
+    }
+
+    /// For another pass, over what the last has left.
+    pub fn begin_again(&mut self) {
+        self.known = std::mem::take(self.found.get_mut());
+        (self.complaints, self.is_any_unreadable) = Default::default();
     }
 
     pub fn check_cancelled(&self) -> io::Result<()> {
@@ -100,6 +119,11 @@ impl<'a> Copier<'a> {
         self.found.lock().paths.insert(path.into(), reason);
     }
 
+    /// What was kept there stays so.
+    pub fn note_unfinished(&self, path: &[u8]) {
+        self.note(path, self.known.keeping(path).unwrap_or(Reason::Unfinished));
+    }
+
     pub fn is_excepted(&self, path: &[u8]) -> bool {
         self.found.lock().covering(path).is_some()
     }
@@ -110,7 +134,8 @@ impl<'a> Copier<'a> {
             self.note(path, *reason);
             self.complaints.lock().add(path, &reason.error());
         }
-        self.note(path, self.known.covering(path).filter(Reason::keeps).unwrap_or(reason));
+        let noted = self.found.lock().paths.get(path).copied().filter(Reason::keeps);
+        self.note(path, self.with_inode(path, self.known.keeping(path).or(noted).unwrap_or(reason)));
         self.complaints.lock().add(path, &error);
     }
 
@@ -176,21 +201,13 @@ impl<'a> Copier<'a> {
         copy.take_attributes_of(original).and(if self.syncs_each_file { copy.sync() } else { Ok(()) })
     }
 
-    /// Sets aside what no rename can replace.
-    pub fn make_way(&self, path: &[u8], place: &Place) -> io::Result<()> {
-        match self.known.beneath(path).find(|(_, reason)| reason.keeps()) {
-            Some((_, reason)) => Err(reason.error()),
-            None => self.staging.set_aside(place),
-        }
-    }
-
     /// If `is_suspect` is false, a copy that is there has the right contents.
     /// A directory is left unfinished, and closed unless it already admits just the users that it should.
     pub fn put(&self, path: &[u8], original: &Entry, is_suspect: bool) -> io::Result<()> {
         let place = self.copy.place(path)?;
         let copy = place.find()?;
         if copy.as_ref().is_some_and(|copy| copy.status.is_dir() != original.status.is_dir()) {
-            self.make_way(path, &place)?;
+            self.make_way(path, original)?;
         }
         if original.status.is_dir() {
             match copy.filter(|copy| copy.status.is_dir()) {
@@ -205,7 +222,7 @@ impl<'a> Copier<'a> {
             linked.paths.push(path.into());
             Ok(())
         } else {
-            self.put_names(&[path], original, is_suspect)
+            self.put_names(&[self.leave(path, Some(original))?], original, is_suspect)
         }
     }
 
@@ -224,27 +241,31 @@ impl<'a> Copier<'a> {
                     .ok_or(io::Error::other("the mount didn't give its names")),
             })?;
             if paths.is_empty() {
-                met[1..].iter().for_each(|path| self.note(path, Reason::Unfinished));
+                met[1..].iter().for_each(|path| self.note_unfinished(path));
             }
-            let paths =
-                Vec::from_iter(paths.iter().map(Vec::as_slice).filter(|path| !self.is_excepted(path)));
-            let Some((first, others)) = paths.split_first() else { return Ok(()) };
-            paths.iter().for_each(|path| self.finish_later(split(path).0));
-            if !self.attempt(first, || {
-                self.put_names(&paths, &self.original.at(first)?, *is_suspect).map(|()| true)
+            let mut names = Vec::new();
+            for path in paths.iter().filter(|path| !self.is_excepted(path)) {
+                self.finish_later(split(path).0);
+                names.extend(
+                    self.attempt(path, || self.leave(path, Some(&self.original.at(path)?)).map(Some))?,
+                );
+            }
+            let Some((first, others)) = names.split_first() else { return Ok(()) };
+            if !self.attempt(first.path, || {
+                self.put_names(&names, &self.original.at(first.path)?, *is_suspect).map(|()| true)
             })? {
-                others.iter().for_each(|path| self.note(path, Reason::Unfinished));
+                others.iter().for_each(|name| self.note_unfinished(name.path));
             }
             Ok(())
         })
     }
 
-    /// Afterwards `paths`, and no others, lead to one copy of `original`.
-    fn put_names(&self, paths: &[&[u8]], original: &Entry, is_suspect: bool) -> io::Result<()> {
-        let number = |path: &&[u8]| Ok(self.copy.find(path)?.map(|it| it.status.ino()));
-        let numbers = paths.iter().map(number).collect::<io::Result<Vec<_>>>()?;
+    /// Afterwards `names`, and no others, lead to one copy of `original`.
+    fn put_names(&self, names: &[Leave], original: &Entry, is_suspect: bool) -> io::Result<()> {
+        let number = |name: &Leave| Ok(self.copy.find(name.path)?.map(|it| it.status.ino()));
+        let numbers = names.iter().map(number).collect::<io::Result<Vec<_>>>()?;
         let first = numbers.iter().position(Option::is_some).unwrap_or(0);
-        let place = self.copy.place(paths[first])?;
+        let place = self.copy.place(names[first].path)?;
         // Contents are worth having even if an attribute fails.
         let (finished, copy) = match numbers[first].map(|_| place.entry()).transpose()? {
             None => self.create(&place, original).map(|copy| (self.finish(&copy, original), copy))?,
@@ -260,14 +281,14 @@ impl<'a> Copier<'a> {
                 let copy = self.create(&aside, original)?;
                 let finished = self.finish(&copy, original);
                 copy.sync()?;
-                aside.move_to(&place).map(|()| (finished, copy))?
+                names[first].replace_by(&aside).map(|()| (finished, copy))?
             }
         };
-        for (nth, path) in paths.iter().enumerate() {
+        for (nth, name) in names.iter().enumerate() {
             if nth != first && numbers[nth] != Some(copy.status.ino()) {
                 let aside = self.staging.new_place()?;
                 fs::hard_link(place.path(), aside.path())?;
-                aside.move_to(&self.copy.place(path)?)?;
+                name.replace_by(&aside)?;
             }
         }
         finished

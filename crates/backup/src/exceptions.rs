@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use shoal_format::Ino;
 
 use crate::staging::Staging;
 use crate::tree::{Time, ancestors, join, split, unless};
@@ -25,9 +26,14 @@ pub enum Reason {
     Lost(Time),
     /// The look for others' changes has failed there, ever since this time. It is left alone until one succeeds.
     Unread(Time),
-    /// Something else has changed this directory after this time, and may have moved it here. No snapshot can tell,
-    /// so its files are kept as lost ones are.
+    /// Something else may have changed it after this time, or moved it here. No snapshot can tell, so it is kept as a
+    /// lost file is.
     Doubted(Time),
+    /// It didn't read back as its original. It is copied again, and what was there is kept beside that.
+    Spoilt,
+    /// As [`Reason::Lost`], but while it has this `ctime` it is known to be a copy `of` an inode that no repair has touched.
+    /// The snapshot that showed that has gone, and the run had failed to read or copy the inode's later version.
+    Outdated { since: Time, of: Ino, ctime: Time },
 }
 
 impl Reason {
@@ -37,7 +43,15 @@ impl Reason {
 
     /// Of a file that the volume once had.
     pub fn may_be_last_copy(&self) -> bool {
-        self.keeps() && *self != Self::Foreign
+        self.keeps() && !matches!(self, Self::Foreign | Self::Spoilt)
+    }
+
+    /// If the volume may lack what the destination has.
+    pub fn doubted_since(self) -> Option<Time> {
+        match self {
+            Self::Lost(since) | Self::Doubted(since) | Self::Outdated { since, .. } => Some(since),
+            _ => None,
+        }
     }
 
     pub fn error(self) -> io::Error {
@@ -47,13 +61,17 @@ impl Reason {
             Self::Foreign => {
                 "something other than this backup has added or changed it; undo that, or let --repair do so"
             }
-            Self::Lost(_) => {
+            Self::Lost(_) | Self::Outdated { .. } => {
                 "it is kept, since damage, a repair or a restore may have taken it from the volume; \
                  copy it back, or let --repair remove it"
             }
             Self::Doubted(_) => {
-                "something other than this backup has changed its directory, and may have moved it there; \
+                "something other than this backup may have changed it, or moved it there; \
                  remove it, or let --repair do so"
+            }
+            Self::Spoilt => {
+                "it didn't read back as it was written, so its original is copied again; \
+                 check the destination's disk, and then remove it, or let --repair do so"
             }
             Self::Unread(_) => "it couldn't be read in the destination, so it is left as it is until it can",
         };
@@ -68,10 +86,13 @@ pub struct Exceptions {
     pub directories: BTreeSet<Vec<u8>>,
     /// When runs began and ended, for as long as any path is [`Reason::Unread`]. The marker has no room for so many.
     pub attempts: BTreeSet<(Time, Time)>,
-    /// For a run that follows a repair alone: a file that was written after this time is new work, and replaces its copy.
-    pub new_work_from: Option<Time>,
-    /// Only damage is suspected. With no repair or restore, a file that can be read is the latest version.
-    pub is_only_damage: bool,
+    /// Two fields of release 0.3.0, which let dates decide that a copy could go. They are read, and written as nothing.
+    #[serde(deserialize_with = "skip")]
+    pub unused: (Option<Time>, bool),
+}
+
+fn skip<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    T::deserialize(from).map(|_| T::default())
 }
 
 impl Exceptions {
@@ -82,6 +103,13 @@ impl Exceptions {
     /// That of `path`, or of the nearest directory above it that has one.
     pub fn covering(&self, path: &[u8]) -> Option<Reason> {
         ancestors(path).take_while(|_| !self.paths.is_empty()).find_map(|path| self.paths.get(path).copied())
+    }
+
+    /// The nearest that keeps it. None that is nearer lifts that.
+    pub fn keeping(&self, path: &[u8]) -> Option<Reason> {
+        let reasons =
+            ancestors(path).take_while(|_| !self.paths.is_empty()).filter_map(|it| self.paths.get(it));
+        reasons.copied().find(Reason::keeps)
     }
 
     pub fn beneath(&self, dir: &[u8]) -> impl Iterator<Item = (&Vec<u8>, &Reason)> {
@@ -121,20 +149,24 @@ impl Exceptions {
 
     /// Keeps whatever the volume no longer has as it was at `time`.
     pub fn suspect_losses(&mut self, time: Time) {
-        self.is_only_damage = false;
         self.paths.retain(|_, reason| *reason != Reason::Unfinished);
         for reason in self.paths.values_mut().filter(|reason| matches!(reason, Reason::Unread(_))) {
             *reason = Reason::Lost(time);
         }
-        self.paths.entry(b".".into()).or_insert(Reason::Lost(time));
+        if !matches!(self.paths.get(&b"."[..]), Some(Reason::Lost(_))) {
+            self.paths.insert(b".".into(), Reason::Lost(time));
+        }
     }
 
-    /// The same, if no repair or restore is suspected.
-    pub fn suspect_damage(&mut self, time: Time) {
-        let is_only_damage =
-            self.is_only_damage || !self.paths.values().any(|it| matches!(it, Reason::Lost(_)));
-        self.suspect_losses(time);
-        self.is_only_damage = is_only_damage;
+    /// Forgets which inodes copies are of, but for those that are `still_known`.
+    pub fn forget_inodes(&mut self, still_known: impl Fn(Ino) -> bool) {
+        for reason in self.paths.values_mut() {
+            if let Reason::Outdated { since, of, .. } = *reason
+                && !still_known(of)
+            {
+                *reason = Reason::Lost(since);
+            }
+        }
     }
 
     /// If the list has been removed, anything may have been on it.

@@ -1,7 +1,8 @@
 //! Tells whether the volume may have lost files since the last run, by no user's wish.
 //!
-//! A mirror would then remove the very copies that are needed. Nothing says which files those are, so all are kept.
+//! A mirror would then remove the very copies that are needed. So every path is in doubt, and `disposal` judges each.
 
+use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub struct History {
     #[serde(skip)]
     pub has_flags: bool,
     last_commit: CommitNo,
+    /// 0, or one more than have begun.
     repairs: u64,
     /// Until then release 0.2.0 may lead between any two leaders, and it counts no repair after the first.
     #[serde(default)]
@@ -45,16 +47,21 @@ impl History {
     }
 
     /// A repair is counted as it begins, and the damage is listed until it ends.
-    pub fn is_repaired_since(&self, earlier: Option<&Self>) -> bool {
-        let counted =
-            earlier.filter(|it| it.lead != 0 && self.lead != 0 && (it.is_upgraded || it.lead == self.lead));
+    pub fn is_harmed_since(&self, earlier: Option<&Self>) -> bool {
         self.is_damaged
             || earlier.is_some_and(|it| it.is_damaged)
-            || self.repairs != counted.map_or(0, |it| it.repairs)
+            || self.repairs != self.counted(earlier).unwrap_or(0)
     }
 
-    pub fn was_never_repaired(&self) -> bool {
-        self.lead != 0 && self.repairs == 0
+    /// The numbers of those that have begun. `None` if nobody has counted them.
+    pub fn repairs_since(&self, earlier: Option<&Self>) -> Option<Range<u64>> {
+        let before = if self.lead != 0 && self.repairs == 0 { 0 } else { self.counted(earlier)? };
+        (before <= self.repairs).then_some(before.max(1)..self.repairs)
+    }
+
+    fn counted(&self, earlier: Option<&Self>) -> Option<u64> {
+        let counts = |it: &&Self| it.lead != 0 && self.lead != 0 && (it.is_upgraded || it.lead == self.lead);
+        earlier.filter(counts).map(|it| it.repairs)
     }
 
     /// For a volume that no longer has the snapshot of `earlier`. Not every restore takes a claim, but each has a new leader.

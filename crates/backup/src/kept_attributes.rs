@@ -15,16 +15,14 @@ pub fn is_keeper(path: &[u8]) -> bool {
     split(path).1.starts_with(PREFIX.as_bytes())
 }
 
-/// A copy that an unfinished run has closed has only its tags left.
-fn has_all_of(original: &Entry, copy: &Entry) -> io::Result<bool> {
-    Ok((copy.is_closed() || copy.has_access_of(original)?) && original.has_all_tags_of(copy)?)
-}
-
 impl Copier<'_> {
     /// Comes before any attribute of the directory `copy` is changed.
     pub fn keep_attributes(&self, path: &[u8], copy: &Entry, original: &Entry) -> io::Result<()> {
-        let Some(Reason::Lost((seconds, _))) = self.known.covering(path) else { return Ok(()) };
-        if !self.marker.may_remove(copy) || has_all_of(original, copy)? {
+        let Some(reason @ Reason::Lost((seconds, _))) = self.known.keeping(path) else { return Ok(()) };
+        if !self.marker.may_remove(copy)
+            || self.has_all_of(original, copy)?
+            || self.is_in_users_hands(path, reason, copy)
+        {
             return Ok(());
         }
         let (aside, name) = (self.staging.new_place()?, format!("{PREFIX}{seconds}"));
@@ -43,6 +41,6 @@ impl Copier<'_> {
         if !is_keeper(path) || !copy.status.is_dir() {
             return Ok(false);
         }
-        self.original.find(split(path).0)?.map_or(Ok(false), |original| has_all_of(&original, copy))
+        self.original.find(split(path).0)?.map_or(Ok(false), |original| self.has_all_of(&original, copy))
     }
 }

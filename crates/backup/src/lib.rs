@@ -5,18 +5,21 @@
 //! its disk. So an interrupted run is finished, towards its own snapshot, before the next begins.
 //!
 //! No one file stops a run. Those that can't be copied, or mustn't be removed, are named and remembered (`exceptions`).
+//! One rule says which copies may be replaced or removed (`disposal`).
 
 mod complaints;
 mod copy;
+mod disposal;
 mod exceptions;
 mod history;
 mod kept_attributes;
-mod kept_files;
 mod marker;
+mod read_back;
 mod remove;
 mod run;
 mod source;
 mod staging;
+mod succession;
 mod survey;
 mod update;
 mod whole;
@@ -48,8 +51,17 @@ pub struct Options {
     pub repair: bool,
 }
 
-/// Gives the name of the snapshot that `dest` is now equal to, on its disk.
-pub fn backup(mount: &Path, dest: &Path, options: &Options, progress: &Progress) -> io::Result<String> {
+/// A run that has left no exceptions.
+pub struct Done {
+    /// The destination has had all the changes up to this one, on its disk.
+    pub snapshot: String,
+    /// How many of earlier runs' copies were read back, and found right.
+    pub read_back: u64,
+    /// Every file was written or compared by this run.
+    pub is_all_checked: bool,
+}
+
+pub fn backup(mount: &Path, dest: &Path, options: &Options, progress: &Progress) -> io::Result<Done> {
     if !rustix::process::geteuid().is_root() {
         return Err(io::Error::new(ErrorKind::PermissionDenied, "only root may make a backup"));
     }
@@ -59,7 +71,7 @@ pub fn backup(mount: &Path, dest: &Path, options: &Options, progress: &Progress)
     threads.install(|| back_up(&source, dest, options, progress)).map_err(about(dest))
 }
 
-fn back_up(source: &Source, dest: &Path, options: &Options, progress: &Progress) -> io::Result<String> {
+fn back_up(source: &Source, dest: &Path, options: &Options, progress: &Progress) -> io::Result<Done> {
     let copy = &open_destination(dest, source)?;
     let _lock = staging::lock(File::open(copy.top()?.path())?)?;
     let id = Marker::open(copy, source)?.id;
@@ -68,10 +80,10 @@ fn back_up(source: &Source, dest: &Path, options: &Options, progress: &Progress)
     let marker =
         Some(Marker::open(copy, source)?).filter(|marker| marker.id == id).ok_or_else(staging::busy)?;
     staging.check_names()?;
-    let snapshot = Backup { source, copy, staging: &staging, marker, progress }.run(options)?;
+    let done = Backup { source, copy, staging: &staging, marker, progress }.run(options)?;
     staging.remove()?;
-    copy.top()?.take_attributes_of(&source.tree(&snapshot)?.top()?)?;
-    copy.top()?.sync().map(|()| snapshot)
+    copy.top()?.take_attributes_of(&source.tree(&done.snapshot)?.top()?)?;
+    copy.top()?.sync().map(|()| done)
 }
 
 fn open_destination(dest: &Path, source: &Source) -> io::Result<Tree> {

@@ -27,7 +27,9 @@ const COMPACT_ATTEMPTS: usize = 4;
 /// The end of an attempt that has yet to say when it ended.
 const UNENDED: Time = (i64::MAX, 0);
 /// Begins a value that isn't JSON. Its fields have no names, so a change to them takes another such word.
-const COMPACT: &[u8] = b"v1:";
+const COMPACT: &[u8] = b"v2:";
+/// That of release 0.3.0, which lacks the last field.
+const FORMER_COMPACT: &[u8] = b"v1:";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Marker {
@@ -56,6 +58,9 @@ pub struct Marker {
     pub has_flags: bool,
     /// The latest run's [`Source::home`].
     pub home: Option<String>,
+    /// Whose turn it is to be read back.
+    #[serde(default)]
+    pub turn: u8,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,7 +95,8 @@ impl Marker {
     pub fn open(copy: &Tree, source: &Source) -> io::Result<Self> {
         let top = copy.top()?;
         let mut earlier = match top.xattr(XATTR.as_bytes()) {
-            Ok(text) if text.starts_with(COMPACT) => {
+            Ok(mut text) if text.starts_with(COMPACT) || text.starts_with(FORMER_COMPACT) => {
+                text.extend(text.starts_with(FORMER_COMPACT).then_some(0));
                 Some(codec::decode(&text[COMPACT.len()..], "backup's marker").map_err(io::Error::other)?)
             }
             Ok(text) => match serde_json::from_slice(&text)? {
@@ -169,7 +175,7 @@ impl Marker {
         Ok(copy.top()?.ctime())
     }
 
-    /// For a file system with 1 KiB for all of a file's attributes. Release 0.2.0 refuses it.
+    /// For a file system with 1 KiB for all of a file's attributes. Earlier releases refuse it.
     fn compact(&self) -> Vec<u8> {
         // Once a run has been interrupted, `unverified` covers all its attempts. These only save comparing again.
         let synced = self.synced.iter().copied().take(COMPACT_ATTEMPTS).collect();
@@ -238,6 +244,10 @@ impl Marker {
             self.unverified[0].1 = self.next_tick(copy)?;
         }
         Ok(())
+    }
+
+    pub fn has_had_a_run(&self) -> bool {
+        self.equals.is_some() || self.run.is_some() || self.may_remove
     }
 
     /// That of the last complete run.

@@ -6,20 +6,14 @@ use rayon::prelude::*;
 
 use crate::copy::Copier;
 use crate::exceptions::Reason;
+use crate::kept_attributes::is_keeper;
 use crate::tree::{depth, join, split, unless};
 
 impl Copier<'_> {
     /// Removes each of `deleted`, and all beneath [`Copier::surplus`]. False if there was nothing.
     pub fn remove_spent(&self, mut deleted: Vec<Vec<u8>>) -> io::Result<bool> {
-        let mut surplus = std::mem::take(&mut *self.surplus.lock());
-        if self.complaints.lock().may_be_of_damage() {
-            let why = "it is kept while other files can't be read, since it may have their former names";
-            surplus.drain(..).for_each(|path| self.fail(&path, Reason::Unfinished, io::Error::other(why)));
-        }
-        let may_have_lost =
-            self.known.paths.values().any(|reason| matches!(reason, Reason::Lost(_) | Reason::Doubted(_)));
-        let has_made_room =
-            self.complaints.lock().lack_room() && !may_have_lost && self.staging.remove_former()?;
+        let surplus = std::mem::take(&mut *self.surplus.lock());
+        let has_made_room = self.remove_set_aside()?;
         if deleted.is_empty() && surplus.is_empty() {
             return Ok(has_made_room);
         }
@@ -40,12 +34,9 @@ impl Copier<'_> {
     /// A file, or a directory whose entries have had their turn.
     fn remove(&self, path: &[u8]) -> io::Result<()> {
         let Some(copy) = self.copy.find(path)? else { return Ok(()) };
-        let foreign = (!self.marker.may_remove(&copy)).then_some(Reason::Foreign);
-        if let Some(reason) = self.known.covering(path).filter(Reason::keeps).or(foreign)
-            && !self.are_attributes_back(path, &copy)?
-        {
-            self.fail(path, reason, reason.error());
-        } else if unless(ErrorKind::DirectoryNotEmpty, self.copy.place(path)?.remove())?.is_none() {
+        if self.known.keeping(path).is_none() && !self.marker.may_remove(&copy) && !is_keeper(path) {
+            self.fail(path, Reason::Foreign, Reason::Foreign.error());
+        } else if unless(ErrorKind::DirectoryNotEmpty, self.leave(path, None)?.remove())?.is_none() {
             let left = copy.names()?.into_iter().map(|name| join(path, &name));
             for path in left.filter(|path| !self.is_excepted(path)) {
                 self.fail(&path, Reason::Foreign, Reason::Foreign.error());

@@ -1,17 +1,18 @@
 //! The steps of one run, and what the marker says between them.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use crate::complaints::{Complaints, is_lack_of_room, is_of_damage};
 use crate::copy::Copier;
 use crate::exceptions::{Exceptions, Reason};
 use crate::marker::{Marker, Run};
+use crate::read_back::{ReadBack, TURNS};
 use crate::source::Source;
-use crate::staging::{Staging, is_kept_in_top};
+use crate::staging::Staging;
+use crate::succession::Succession;
 use crate::tree::Tree;
 use crate::update::Update;
-use crate::{Options, Progress};
+use crate::{Done, Options, Progress};
 
 pub struct Backup<'a> {
     pub source: &'a Source,
@@ -23,17 +24,17 @@ pub struct Backup<'a> {
 
 impl Backup<'_> {
     /// Fails at its end if it leaves exceptions.
-    pub fn run(mut self, &Options { quick, repair, .. }: &Options) -> io::Result<String> {
+    pub fn run(mut self, &Options { quick, repair, .. }: &Options) -> io::Result<Done> {
         self.marker.own_unfinished_run(self.copy)?;
         let snapshots = self.source.snapshots()?;
         let Marker { equals, run, .. } = &self.marker;
         let needed = || equals.iter().chain(run.iter().map(|run| &run.snapshot));
         let are_kept = needed().all(|name| snapshots.contains(name));
         let mut can_go_on = !repair && are_kept && needed().all(|name| self.source.tree(name).is_ok());
-        let is_first = needed().next().is_none() && !self.marker.may_remove;
+        let is_first = !self.marker.has_had_a_run();
         if can_go_on && run.is_some() {
             // What it can't do is tried again below, and reported then.
-            match self.finish(false) {
+            match self.finish(false, false) {
                 // It would meet the same obstacle each time.
                 Err(error)
                     if is_lack_of_room(error.kind())
@@ -51,8 +52,10 @@ impl Backup<'_> {
         let is_due = self.marker.is_survey_due() || exceptions.unread().next().is_some();
         let is_surveyed = !quick || !can_go_on || is_first || is_due;
         let had_kept = exceptions.paths.values().any(Reason::keeps);
+        let read_back = ReadBack::default();
         if is_surveyed && !repair {
-            exceptions = self.survey(exceptions, can_go_on)?;
+            exceptions = self.survey(exceptions, can_go_on, &read_back)?;
+            self.marker.turn = (self.marker.turn + 1) % TURNS;
         }
 
         // The marker changes only once there is a snapshot, so a run that fails before that leaves no trace.
@@ -63,18 +66,12 @@ impl Backup<'_> {
         let latest = self.marker.run.as_ref().and_then(|run| run.history.as_ref()).or(earlier);
         let may_be_restored = !are_kept && now.may_be_restored_since(latest);
         let may_have_lost =
-            !repair && !is_first && (may_be_restored || now.is_repaired_since(earlier.or(latest)));
+            !repair && !is_first && (may_be_restored || now.is_harmed_since(earlier.or(latest)));
         // A run that is given up may have moved the files that are kept.
         let has_moved = self.marker.run.as_ref().is_some_and(|run| run.has_detached);
-        // The last run's snapshot shows that the disks haven't gone back.
-        let is_only_repaired = may_have_lost && are_kept && !had_kept && self.marker.run.is_none();
-        exceptions.new_work_from = is_only_repaired.then(|| earlier.map_or((0, 0), |it| it.time));
-        if may_have_lost && are_kept && !has_moved && now.was_never_repaired() {
-            exceptions.suspect_damage(self.marker.last_time());
-        } else if may_have_lost || has_moved && had_kept {
+        if may_have_lost || has_moved && had_kept {
             exceptions.suspect_losses(self.marker.last_time());
         }
-        let former = self.marker.equals.clone();
         if may_have_lost || !can_go_on {
             self.marker.equals = None;
         }
@@ -88,14 +85,12 @@ impl Backup<'_> {
         self.marker.may_remove = !is_first;
         self.marker.home = self.source.home.clone().or(self.marker.home.take());
         self.staging.tidy(self.marker.exceptions.as_deref())?;
-        if !repair {
-            for path in self.kept_in_top([Some(&snapshot), former.as_ref()])? {
-                exceptions.paths.entry(path).or_insert(Reason::Lost(self.marker.last_time()));
-            }
-        }
         self.marker.exceptions = exceptions.save(self.staging)?;
         self.marker.save(self.copy)?;
-        self.finish(is_surveyed)?.into_result().map(|()| snapshot)
+        let compares_all = self.marker.equals.is_none();
+        self.finish(is_surveyed, repair)?.into_result()?;
+        let is_all_checked = compares_all || is_surveyed && !read_back.has_skipped.into_inner();
+        Ok(Done { snapshot, read_back: read_back.files.into_inner(), is_all_checked })
     }
 
     fn is_stuck_at_a_move(&self, error: &io::Error) -> bool {
@@ -104,28 +99,17 @@ impl Backup<'_> {
             && matches!(error.kind(), CrossesDevices | InvalidInput | PermissionDenied | ResourceBusy)
     }
 
-    /// What runs have put there for the operator. Its times are those of their own work, so only its name can tell.
-    /// A name that any of the `snapshots` has is the volume's.
-    fn kept_in_top(&self, snapshots: [Option<&String>; 2]) -> io::Result<BTreeSet<Vec<u8>>> {
-        let is_in = |snapshot: &String, name: &[u8]| {
-            matches!(self.source.tree(snapshot).and_then(|tree| tree.find(name)), Ok(Some(_)))
-        };
-        let mut names = self.copy.top()?.names()?;
-        names.retain(|name| is_kept_in_top(name) && !snapshots.iter().flatten().any(|it| is_in(it, name)));
-        Ok(names)
-    }
-
     fn exceptions(&self) -> io::Result<Exceptions> {
         Exceptions::load(self.staging, self.marker.exceptions.as_deref())
     }
 
     /// Adds what others have changed to the `known` exceptions.
-    fn survey(&self, known: Exceptions, has_snapshot: bool) -> io::Result<Exceptions> {
+    fn survey(&self, known: Exceptions, has_snapshot: bool, read_back: &ReadBack) -> io::Result<Exceptions> {
         let snapshot = self.marker.equals.as_ref().filter(|_| has_snapshot);
         let original =
             snapshot.map_or_else(|| Tree::open(&self.copy.top()?.path()), |name| self.source.tree(name))?;
         let copier = Copier::new(self, original, known)?;
-        copier.survey(snapshot.is_some())?;
+        copier.survey(snapshot.is_some(), read_back)?;
         let mut all = copier.known;
         all.add_survey(copier.found.into_inner(), self.marker.attempts());
         Ok(all)
@@ -144,7 +128,7 @@ impl Backup<'_> {
                 // Unless the mount itself has failed, that is damage.
                 self.source.history()?;
                 let mut exceptions = self.exceptions()?;
-                exceptions.suspect_damage(self.marker.last_time());
+                exceptions.suspect_losses(self.marker.last_time());
                 self.marker.exceptions = exceptions.save(self.staging)?;
             }
         }
@@ -153,7 +137,7 @@ impl Backup<'_> {
     }
 
     /// Completes the marker's run. `is_surveyed` says that the exceptions had all that others had changed as it began.
-    fn finish(&mut self, is_surveyed: bool) -> io::Result<Complaints> {
+    fn finish(&mut self, is_surveyed: bool, is_repair: bool) -> io::Result<Complaints> {
         let Self { source, copy, staging, .. } = *self;
         let run = self.marker.run.clone().expect("one has begun");
         let changes = self.changes(&run.snapshot)?;
@@ -164,19 +148,28 @@ impl Backup<'_> {
         let update = changes.as_deref().map(|changes| Update::new(changes, &before));
         let known = update.as_ref().map_or_else(|| before.clone(), |update| update.carry_over(&before));
         let mut copier = Copier::new(self, source.tree(&run.snapshot)?, known)?;
+        (copier.has_changes, copier.removes_kept) = (update.is_some(), is_repair);
+        if update.is_none() || !before.paths.is_empty() {
+            // Without it more is kept.
+            copier.succession = Succession::find(source, &self.marker, &run.snapshot).unwrap_or(None);
+            copier.known.forget_inodes(|ino| copier.succession.as_ref().is_some_and(|it| it.has_spared(ino)));
+        }
         if let Some(update) = update.as_ref().filter(|_| !run.has_detached) {
             copier.detach(update, &before)?;
             self.marker.run = Some(Run { has_detached: true, ..run.clone() });
         }
-        let mut again = Copier::new(self, source.tree(&run.snapshot)?, Exceptions::default())?;
         let shows_flags = copier.original.top()?.flags()?.is_some();
         let lacks_flags = shows_flags && update.is_some() && !self.marker.has_flags;
         self.marker.syncing(copy, || {
-            let has_removed = pass(&copier, update.as_ref())?;
-            if has_removed && copier.complaints.lock().lack_room() {
-                again.known = std::mem::take(&mut copier.found.lock());
-                copier = again;
-                pass(&copier, Some(&Update::new(&[], &before)))?;
+            let (mut has_removed, mut failed) = (pass(&copier, update.as_ref())?, usize::MAX);
+            // What was removed has made room, in which more files may be replaced.
+            while has_removed
+                && copier.complaints.lock().lack_room()
+                && copier.found.lock().paths.len() < failed
+            {
+                copier.begin_again();
+                failed = copier.known.paths.len();
+                has_removed = pass(&copier, Some(&Update::new(&[], &before)))?;
             }
             if lacks_flags && source.history()?.has_flags { copier.add_flags() } else { Ok(()) }
         })?;
@@ -193,9 +186,8 @@ impl Backup<'_> {
         if is_surveyed || changes.is_none() {
             marker.verified = marker.next_tick(copy)?;
         }
-        let Exceptions { attempts, is_only_damage, .. } = before;
         marker.exceptions =
-            Exceptions { attempts, is_only_damage, ..copier.found.into_inner() }.save(staging)?;
+            Exceptions { attempts: before.attempts, ..copier.found.into_inner() }.save(staging)?;
         (marker.equals, marker.history, marker.may_remove) = (Some(run.snapshot), run.history, false);
         marker.run = None;
         marker.top_mtime = copier.original.top()?.mtime();
@@ -228,6 +220,7 @@ fn pass(copier: &Copier, update: Option<&Update>) -> io::Result<bool> {
     copier.put_linked()?;
     let has_removed =
         copier.remove_spent(update.map(|update| update.deleted(&copier.known)).unwrap_or_default())?;
+    copier.name_kept_files()?;
     copier.finish_later(b".");
     copier.finish_directories().map(|()| has_removed)
 }

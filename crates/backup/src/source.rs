@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use shoal_format::Ino;
 use shoal_format::snapshot::DIRECTORY;
-use shoal_node::{ChangeQuery, Changed, Until};
+use shoal_node::{ChangeQuery, Changed, LOST_AND_FOUND, RepairNote, Until};
 
 use crate::Progress;
 use crate::history::History;
@@ -46,6 +46,15 @@ pub fn paths_of(dir: &Entry, inos: impl IntoIterator<Item = Ino>) -> io::Result<
         hits?.into_iter().for_each(|hit| paths.entry(hit.ino).or_default().push(hit.path));
     }
     Ok(paths)
+}
+
+/// A snapshot adds the same to all its files' numbers. `root` is the volume's root in it.
+pub fn number_in(root: &Entry, live: Ino) -> Ino {
+    Ino(root.status.ino() - Ino::ROOT.0 + live.0)
+}
+
+pub fn live_number(root: &Entry, in_snapshot: Ino) -> Ino {
+    Ino(in_snapshot.0 - root.status.ino() + Ino::ROOT.0)
 }
 
 /// Whether it is a directory of `shoal up`.
@@ -127,23 +136,42 @@ impl Source {
         shoal_fuse::create_snapshot(&self.top.path(), &name).map(|()| name)
     }
 
+    pub fn snapshots_of(&self, marker: &Marker) -> io::Result<Vec<String>> {
+        Ok(self.snapshots()?.into_iter().filter(|name| name.starts_with(&prefix(marker))).collect())
+    }
+
     /// All of this backup's, but for the one that it is equal to.
     pub fn delete_snapshots(&self, marker: &Marker) -> io::Result<()> {
-        let is_spent =
-            |name: &&String| name.starts_with(&prefix(marker)) && marker.equals.as_ref() != Some(name);
-        self.snapshots()?
+        self.snapshots_of(marker)?
             .iter()
-            .filter(is_spent)
+            .filter(|name| marker.equals.as_ref() != Some(name))
             .try_for_each(|name| shoal_fuse::delete_snapshot(&self.top.path(), name))
+    }
+
+    /// Those whose reports are still where the repairs left them.
+    pub fn repair_notes(&self) -> io::Result<Vec<RepairNote>> {
+        let (root, mut notes) = (Tree::open(&self.root)?.top()?, Vec::new());
+        for name in root.names()?.iter().filter(|name| name.starts_with(LOST_AND_FOUND.as_bytes())) {
+            let dir = Some(root.child(name)?).filter(|dir| dir.status.is_dir() && dir.admits_only_root());
+            let Some(dir) = dir else { continue };
+            for report in dir.names()?.iter().filter(|name| name.starts_with(b"repair-")) {
+                let note = dir.child(report)?.xattr(RepairNote::XATTR);
+                notes.extend(note.ok().and_then(|bytes| RepairNote::decode(&bytes)));
+            }
+        }
+        Ok(notes)
+    }
+
+    /// The volume in a snapshot.
+    pub fn whole(&self, snapshot: &str) -> io::Result<Tree> {
+        shoal_fuse::as_chore(&self.root, || Tree::open(&self.root.join(DIRECTORY).join(snapshot)))
     }
 
     /// The directory in a snapshot, wherever it was then.
     pub fn tree(&self, snapshot: &str) -> io::Result<Tree> {
-        let whole =
-            shoal_fuse::as_chore(&self.root, || Tree::open(&self.root.join(DIRECTORY).join(snapshot)))?;
-        // A snapshot adds the same to all its files' numbers.
+        let whole = self.whole(snapshot)?;
         let root = whole.top()?;
-        let ino = Ino(root.status.ino() - Ino::ROOT.0 + self.identity.directory.0);
+        let ino = number_in(&root, self.identity.directory);
         let path = paths_of(&root, [ino])?.into_values().flatten().next();
         let path =
             path.ok_or(io::Error::new(ErrorKind::NotFound, "the directory to back up has been deleted"))?;

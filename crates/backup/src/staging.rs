@@ -8,14 +8,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 
 use crate::complaints::is_lack_of_room;
+use crate::disposal::{KEPT as KEPT_IN_TOP, NAME_MAX};
 use crate::tree::{Place, Tree, join, unless};
 
 const LOCK: &str = "lock";
 const LIST: &str = "exceptions-";
 const NEW: &str = "new-";
 const FORMER: &str = "former-";
+const HELD: &str = "former-held-";
 const KEPT: &str = "kept-";
-const KEPT_IN_TOP: &str = ".shoal-kept-";
 
 pub struct Staging<'a> {
     copy: &'a Tree,
@@ -34,10 +35,6 @@ pub fn lock(file: File) -> io::Result<File> {
         Ok(()) | Err(TryLockError::WouldBlock) => Err(busy()),
         Err(TryLockError::Error(error)) => Err(error),
     }
-}
-
-pub fn is_kept_in_top(name: &[u8]) -> bool {
-    name.starts_with(KEPT_IN_TOP.as_bytes())
 }
 
 fn unique(prefix: &str) -> String {
@@ -104,10 +101,29 @@ impl<'a> Staging<'a> {
         place.move_to(&self.place(&unique(FORMER))?)
     }
 
-    /// False if nothing was set aside.
+    /// Gives a file that is about to be replaced a name here, which ends with its present `name`.
+    pub fn hold(&self, place: &Place, name: &[u8]) -> io::Result<()> {
+        let mut name = [unique(HELD).as_bytes(), b"-", name].concat();
+        name.truncate(NAME_MAX);
+        std::fs::hard_link(place.path(), self.copy.place(&join(&self.path, &name))?.path())
+    }
+
+    pub fn has_held(&self) -> io::Result<bool> {
+        Ok(!self.names_with(HELD)?.is_empty())
+    }
+
+    /// False if nothing was held.
+    pub fn remove_held(&self) -> io::Result<bool> {
+        self.remove_each(HELD)
+    }
+
+    /// False if nothing was set aside or held.
     pub fn remove_former(&self) -> io::Result<bool> {
-        let mut names = self.copy.at(&self.path)?.names()?;
-        names.retain(|name| name.starts_with(FORMER.as_bytes()));
+        self.remove_each(FORMER)
+    }
+
+    fn remove_each(&self, prefix: &str) -> io::Result<bool> {
+        let names = self.names_with(prefix)?;
         names.iter().try_for_each(|name| self.copy.remove_all(&join(&self.path, name)))?;
         Ok(!names.is_empty())
     }
@@ -130,7 +146,11 @@ impl<'a> Staging<'a> {
 
     /// Any that [`Staging::tidy`] would move to the top.
     pub fn holds_kept(&self) -> io::Result<bool> {
-        Ok(self.names_but(&[])?.iter().any(|name| name.starts_with(KEPT.as_bytes())))
+        Ok(!self.names_with(KEPT)?.is_empty())
+    }
+
+    fn names_with(&self, prefix: &str) -> io::Result<Vec<Vec<u8>>> {
+        Ok(self.names_but(&[])?.into_iter().filter(|name| name.starts_with(prefix.as_bytes())).collect())
     }
 
     fn names_but(&self, prefixes: &[&str]) -> io::Result<BTreeSet<Vec<u8>>> {

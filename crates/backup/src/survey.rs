@@ -6,13 +6,22 @@ use rayon::prelude::*;
 
 use crate::copy::Copier;
 use crate::exceptions::Reason;
+use crate::read_back::ReadBack;
 use crate::tree::{Entry, Time, join, walk};
 
 impl Copier<'_> {
     /// Notes each difference. Without `has_snapshot` there is nothing to compare with, and only times can tell.
-    pub fn survey(&self, has_snapshot: bool) -> io::Result<()> {
+    pub fn survey(&self, has_snapshot: bool, read_back: &ReadBack) -> io::Result<()> {
         // On a Shoal volume each node stamps by its own clock, and a local one may have been set back.
         let distrusts_times = self.copy.is_fuse()? || self.copy.top()?.ctime() < self.marker.verified;
+        if distrusts_times
+            && !has_snapshot
+            && self.marker.has_had_a_run()
+            && self.known.keeping(b".").is_none()
+        {
+            // Nothing is left to tell the backup's own files by.
+            self.note(b".", Reason::Doubted(self.marker.last_time()));
+        }
         let look = |path: Vec<u8>, copy: io::Result<Entry>, is_in_changed_directory: bool| {
             self.count_name()?;
             let Ok(copy) = copy else {
@@ -31,6 +40,9 @@ impl Copier<'_> {
                 self.judge_by_time(&path, &copy, has_snapshot);
                 false
             });
+            if can_compare && !copy.status.is_dir() && !self.is_excepted(&path) {
+                self.read_back(&path, &copy, read_back);
+            }
             let is_foreign = self.found.lock().covering(&path) == Some(Reason::Foreign);
             Ok((copy.status.is_dir() && !is_foreign).then_some((path, is_suspect)))
         };

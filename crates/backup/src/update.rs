@@ -65,7 +65,7 @@ impl<'a> Update<'a> {
         paths.extend(stranded.iter().map(|(_, new)| (new.to_vec(), Reason::Unfinished)));
         // Of two for one path, the later counts.
         paths.sort_by_key(|(_, reason)| reason.keeps());
-        let mut after = Exceptions { is_only_damage: before.is_only_damage, ..Exceptions::default() };
+        let mut after = Exceptions::default();
         after.paths.extend(paths);
         after.directories.extend(before.directories.iter().map(|path| made.follow(path)));
         after
@@ -94,7 +94,7 @@ impl Copier<'_> {
                 self.copy.place(path)?.move_to(&self.staging.place(name)?)
             } else if before.covering(path).is_none() && self.original.find(&update.follow(path))?.is_none() {
                 // The file has other names. With one too many it would be copied again.
-                self.copy.place(path)?.remove()
+                self.remove_spare_name(path)
             } else {
                 Ok(())
             }
@@ -154,10 +154,13 @@ impl Copier<'_> {
                 moved.close()?;
             }
             let place = self.copy.place(path)?;
-            if place.find()?.is_some_and(|former| former.status.is_dir() || moved.status.is_dir()) {
-                self.make_way(path, &place)?;
+            match place.find()? {
+                Some(former) if former.status.is_dir() || moved.status.is_dir() => {
+                    self.make_way(path, original).and_then(|()| aside.move_to(&place))?
+                }
+                Some(_) => self.leave(path, Some(original))?.replace_by(&aside)?,
+                None => aside.move_to(&place)?,
             }
-            aside.move_to(&place)?;
         }
         let is_there = |copy: Entry| match original.status.is_dir() {
             true => copy.status.is_dir(),

@@ -5,7 +5,6 @@ use std::io;
 use rayon::prelude::*;
 
 use crate::copy::Copier;
-use crate::exceptions::Reason;
 use crate::tree::{Entry, join, split, walk};
 
 impl Copier<'_> {
@@ -74,14 +73,6 @@ impl Copier<'_> {
     fn copy_one(&self, path: &[u8], original: &Entry, copy: Option<Entry>) -> io::Result<bool> {
         if let Some(dir) = copy.as_ref().filter(|copy| copy.status.is_dir() && original.status.is_dir()) {
             self.keep_attributes(path, dir, original)?;
-        } else if let Some(copy) = copy {
-            let beneath = self.known.beneath(path).map(|(_, reason)| *reason);
-            if let Some(reason) = self.known.covering(path).into_iter().chain(beneath).find(Reason::keeps)
-                && !self.release(path, reason, &copy, original)?
-            {
-                self.fail(path, reason, reason.error());
-                return Ok(false);
-            }
         }
         self.put(path, original, true).map(|()| original.status.is_dir())
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use shoal_backup::{DEFAULT_JOBS, MAX_JOBS, Options, Progress};
+use shoal_backup::{DEFAULT_JOBS, Done, MAX_JOBS, Options, Progress};
 use shoal_cluster::Bar;
 
 use crate::{Exit, print, print_json};
@@ -29,7 +29,7 @@ pub struct Backup {
     /// Compare all of an earlier backup byte for byte, and replace or remove whatever differs
     #[arg(long, conflicts_with = "quick")]
     repair: bool,
-    /// Print an object with `snapshot`, and the `files` and `bytes` that were copied
+    /// Print an object with `snapshot`, the `files` and `bytes` that were copied, and how many were `read_back`
     #[arg(long)]
     json: bool,
 }
@@ -42,17 +42,25 @@ impl Backup {
         let work = || shoal_backup::backup(&mount, &dest, &Options { jobs, quick, repair }, &progress);
         let outcome = Bar::following(|| bar.reach(progress.seen.load(Relaxed) as usize), work);
         drop(bar);
-        let snapshot = outcome.map_err(|error| {
+        let Done { snapshot, read_back, is_all_checked } = outcome.map_err(|error| {
             Exit::with(if error.kind() == ErrorKind::WouldBlock { Exit::RETRY } else { Exit::FAILED }, error)
         })?;
         let (files, bytes) = (progress.files.into_inner(), progress.bytes.into_inner());
         if json {
-            return print_json(&serde_json::json!({ "snapshot": snapshot, "files": files, "bytes": bytes }));
+            return print_json(
+                &serde_json::json!({ "snapshot": snapshot, "files": files, "bytes": bytes, "read_back": read_back }),
+            );
         }
-        let (plural, size) = (if files == 1 { "" } else { "s" }, ByteSize(bytes));
-        print(&format!(
-            "Copied {files} file{plural}, {size}. {} is equal to the snapshot {snapshot}.\n",
-            dest.display()
-        ))
+        let plural = |count| if count == 1 { "" } else { "s" };
+        let (copied, dest) =
+            (format!("Copied {files} file{}, {}", plural(files), ByteSize(bytes)), dest.display());
+        print(&if is_all_checked {
+            format!("{copied}. {dest} is equal to the snapshot {snapshot}.\n")
+        } else {
+            let others = format!("{read_back} other{}", plural(read_back));
+            format!(
+                "{copied}, and read {others} back. {dest} has all changes up to the snapshot {snapshot}.\n"
+            )
+        })
     }
 }

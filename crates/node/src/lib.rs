@@ -60,7 +60,7 @@ pub use crate::ops::{
 };
 pub use crate::quotas::ListedQuota;
 pub use crate::repair::unreachable::cut_off;
-pub use crate::repair::{Fate, Finding, Repair, RepairPlan};
+pub use crate::repair::{Fate, Finding, LOST_AND_FOUND, Repair, RepairNote, RepairPlan};
 pub use crate::search::{
     Astray, Batches, Count, Counts, Cover, Covered, EXPLAINING, Explainer, Found, Hit, Once, Pass, Query,
     Search, Witness,

@@ -19,12 +19,12 @@ use shoal_format::totals::Sums;
 use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind, Ptr, Timestamp};
 
 use super::survey::{Survey, is_roots_alone};
-use super::{Fate, Finding};
+use super::{Fate, Finding, RepairNote};
 use crate::items::Value;
 use crate::ops::{DEFAULT_ACL, File, vacancy};
 use crate::quotas::Liability;
 use crate::txn::{Effect, Step, Txn};
-use crate::{Error, New, Node, Result};
+use crate::{Error, Existing, New, Node, Result};
 
 pub const LOST_AND_FOUND: &str = "lost+found";
 const PRIVATE_DIRECTORY: u16 = 0o700;
@@ -57,6 +57,8 @@ pub async fn all(
         let text = report_text(findings).unwrap_or_default();
         let file = node.create(found, name.as_bytes(), New::file(PRIVATE_FILE)).await?;
         node.write(file.ino, 0, text.as_bytes()).await?;
+        let note = RepairNote::encode(survey.repairs, &survey.in_doubt);
+        node.set_xattr(file.ino, RepairNote::XATTR, &note, Existing::Either).await?;
         report = Some(format!("{path}/{name}"));
         wait_until_closed(node, &survey.moved_files(), findings).await?;
         // Directories first: one that has lost its inode is known only by the names in it.

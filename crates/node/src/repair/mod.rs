@@ -14,6 +14,7 @@
 
 mod claim;
 mod fix;
+mod note;
 mod report;
 mod survey;
 pub mod unreachable;
@@ -29,6 +30,8 @@ use shoal_format::wire::Order;
 use shoal_format::{Incarnation, Ino, Key, KeyRange};
 use shoal_tree::read_stretch;
 
+pub use self::fix::LOST_AND_FOUND;
+pub use self::note::RepairNote;
 pub use self::report::{Fate, Finding};
 use self::survey::Survey;
 use crate::{Error, Node, Result};

@@ -32,6 +32,8 @@ pub fn is_roots_alone(uid: u32, mode: u16) -> bool {
 #[derive(Default)]
 pub struct Survey {
     pub in_doubt: RangeSet<Key>,
+    /// How many repairs have begun.
+    pub repairs: u64,
     /// No inode from this one on has been given out.
     pub next_ino: Ino,
     /// Directories whose inodes are in doubt, and other files of which anything is.
@@ -172,12 +174,12 @@ impl Survey {
     }
 
     async fn go_on(&mut self, core: &Core, from: &mut Key) -> Result<()> {
-        let State { catalog, accounts, .. } = recover_to_horizon(&core.volume).await?.state;
+        let State { catalog, accounts, features, .. } = recover_to_horizon(&core.volume).await?.state;
         let in_doubt = shoal_tree::keys_in_doubt(&core.volume, &catalog).await?;
         if in_doubt != self.in_doubt {
             (*self, *from) = (Self { in_doubt, ..Self::default() }, Key::inode(Ino::ROOT));
         }
-        self.next_ino = accounts.next_ino;
+        (self.next_ino, self.repairs) = (accounts.next_ino, features.repairs());
         if self.in_doubt.is_empty() {
             return Ok(());
         }

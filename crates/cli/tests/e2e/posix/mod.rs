@@ -126,6 +126,9 @@ scenarios! {
         each_change_is_one_line_up_to_the_present_and_bad_input_is_refused: "--nodes 2 --servers 1 --size 256MiB --set commit_interval=1h",
         a_follower_has_no_gap_or_repeat_across_failovers_and_a_pause: "--nodes 2",
     }
+    backup_histories {
+        no_run_takes_the_last_copy_of_what_no_user_gave_up: "--nodes 1 --servers 1 --size 128MiB --set page_bytes=4KiB --set page_parity=false --set deferral=never",
+    }
     backups {
         a_backup_equals_its_snapshot_wherever_earlier_runs_were_killed: "--nodes 2 --servers 1",
         only_what_changed_is_copied_across_a_failover_and_after_an_interruption: "--nodes 2",
