@@ -53,7 +53,9 @@ def lines_in(top):
 class History:
     def __init__(self):
         self.rng, self.given_up, self.images, self.flipped = chance(), set(), [], []
-        self.is_calm, self.has_snapshot, self.outcomes = True, True, set()
+        # These are as of the last run that exited with 0.
+        self.is_calm = self.has_snapshot = self.has_leader = True
+        self.outcomes = set()
 
     def line(self):
         return b"<%s>" % "".join(self.rng.choices("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz", k=20)).encode()
@@ -112,8 +114,7 @@ class History:
         yield
         shoal("up", "--dir", "D", *SHAPE, *flags)
         self.given_up -= lines_in(SOURCE)
-        # A new leader and no snapshot are all that some restores show.
-        self.is_calm &= self.has_snapshot
+        self.has_leader = False
 
     def save(self):
         if not self.flipped:
@@ -198,7 +199,8 @@ class History:
     def back_up(self, *options, under=(), room=None):
         # A file that is still being written, under a temporary name, is no copy yet.
         before = {file: lines for file, lines in files_in(COPY).items() if not file.match(".shoal-incomplete-*/new-*")}
-        was_calm = self.is_calm
+        # A new leader and no snapshot are all that some restores show.
+        was_calm = self.is_calm and (self.has_snapshot or self.has_leader)
         if room is not None:
             (DISK / "filler").write_bytes(bytes(max(0, shutil.disk_usage(DISK).free - room)))
         ran = subprocess.run([*under, "shoal", "backup", SOURCE, COPY, "--json", *options], capture_output=True, check=False)
@@ -214,7 +216,7 @@ class History:
             if not self.flipped:
                 found, expected = ({path: it for path, (_, it) in picture(top).items()} for top in (COPY, snapshot))
                 same(differences(found, expected), {})
-            self.is_calm, self.has_snapshot = not self.flipped and not status()["damage"], True
+            self.is_calm, self.has_snapshot, self.has_leader = not self.flipped, True, True
         assert ran.returncode != 1 or room is not None or not was_calm, "only users have been at work"
         return ran
 
