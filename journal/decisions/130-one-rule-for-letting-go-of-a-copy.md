@@ -51,6 +51,8 @@ For G2 the name is the record: a comparison treats every `.shoal-kept-…` as lo
 
 `backup_histories.py` draws histories of writes, moves, links, damage, healing, repairs, restores, deleted snapshots, full destinations and kills at a drawn system call. Its model is the set of lines that users have given up.
 Release 0.3.0 loses a line within 16 steps under three of the seeds 1 to 6. Our first version of the test mostly damaged the source's own directory, so that runs did nothing: its ballast was too large to be stored in the leaves.
+The new code lost none under the seeds 1 to 35 and 40 to 63. Four of those first failed by faults of the model: it healed a block that was given up, took a file that was still being written for a copy, and twice didn't know that a new leader and no snapshot may mean a restore.
+The model only demands exit 0 while users alone are at work. So it missed that our first notes of repairs all had the number 0, and proved nothing. `backup-tells-a-repairs-losses-from-users-changes` caught that. The seeds below 40 ran before that was mended.
 
 ## What it costs
 
