@@ -11,7 +11,7 @@
 **What is left.** A mount in another namespace still goes, and `getcwd` fails beneath the dropped name.
 
 **An attempt that failed** ([the patch](../patches/F146-guarded-directories.patch)). The lookup of a hidden directory succeeded, and the directory was *guarded*: the kernel could no longer keep its attributes, and the request for them that comes with each check of permissions was denied. Lookups in it, listings and searches checked the guard too.
-With it both trials of Linux 6.1 passed. But `moving-mask-holds-in-a-snapshot` then reached the masked file in 2 runs of 7 (3 tries of 789, and 1 of 218). Without the patch it did in none of 12, run beside six of those. The cause wasn't found. The patch lets that trial make two or three times as many tries, so it may only show a rare wrong verdict on a moving mask that is there anyway. That is worth looking for. A leak on every kernel is worse than the bug, so the patch was left out.
+With it both trials of Linux 6.1 passed. But `moving-mask-holds-in-a-snapshot` then reached the masked file in 2 runs of 7 (3 tries of 789, and 1 of 218). Without the patch it did in none of 12, run beside six of those. The cause wasn't found. One guess was that the patch only lets the trial make more tries. But 0.3.0 then passed 42 more runs, with 5,151 tries, so the patch is most likely at fault. A leak on every kernel is worse than the bug, so the patch was left out.
 It has two more faults. `statx` with `AT_STATX_DONT_SYNC` shows what the lookup told the kernel, so files can't be guarded, and a cover on a file still goes. And a guarded directory can be opened with `O_PATH`.
 
 Reading the code showed another way to the same drop: a caller whose masks can't be read always gets `EACCES`, even beside a mount in the node's own namespace. The next thing to try is reading the tables of all namespaces at each denial.
