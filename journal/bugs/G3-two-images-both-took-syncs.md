@@ -12,6 +12,13 @@
 
 **Cost.** A claim, and a server on a closed image, make two small reads of each pool and one of each namespace. They wait if any such pool is down, even one of another application. Skipping a silent pool would be this bug again. An open image reads only its own pool, as before.
 
+## A pool that the user may not read
+
+With the rights that the manual gives, a user reads one pool. A claim by the new pool's user skipped the former pool, with the same result, and only a sentence of the manual warned of it.
+Refusing whenever some pool is unreadable would refuse every restore by such a user. So a leader now notes its cluster and pool in the image (`rbd/home.rs`), at one read and at most one write for each server process. A claim that finds the line nowhere, and may not read that pool, is refused unless it names the pool with `--without`. The pool is a witness, and that is how a lost one is named (`ceph-claim-by-a-user-of-one-pool`).
+
+**Limits.** A copy from before a leader of this release has no such note. An image in another cluster can't be reached at all.
+
 ## The other faults of that test
 
 | | Cause | Fix |

@@ -15,7 +15,7 @@ use super::entry::{Entry, Furthest};
 use super::image::Image;
 use super::line::{Current, Pointer};
 use super::record::{ADDRESS, BEAT, Record};
-use super::{marks, stamp, tail};
+use super::{home, marks, stamp, tail};
 
 /// A leader beats many times in this long.
 const STILLNESS: Duration = Duration::from_secs(2);
@@ -104,7 +104,7 @@ fn is_led(entry: &Entry) -> io::Result<bool> {
 }
 
 /// It changes nothing.
-pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
+pub fn check(record: &Record, label: &Label, kind: &ClaimKind, without: &[String]) -> Verdict<()> {
     if !matches!(kind, ClaimKind::Copy(_)) && tail::is_missing(&record.image)? {
         return Ok(Err(format!(
             "the image named as disk {} is a copy that was cut short; copy it again. To salvage what it has: shoal claim copy NAME",
@@ -119,6 +119,17 @@ pub fn check(record: &Record, label: &Label, kind: &ClaimKind) -> Verdict<()> {
         )));
     }
     let present = marks::read(&record.image)?.copy;
+    if label.index == 0
+        && kind.copy(present.as_ref()).is_none()
+        && let Some(pool) = home::out_of_sight(&record.image, Line::of(label.volume, None))?
+        && !without.contains(&pool)
+    {
+        let verb = if kind.overrules() { "restore" } else { "latest" };
+        return Ok(Err(format!(
+            "the volume was in the pool {pool}, where this user can't close its former image; give the claim with the :id= of one \
+             who has rights in both pools. If that image is gone for good: shoal claim {verb} --without {pool}"
+        )));
+    }
     let verdict = check_record(record, label, kind)?.map_err(|why| advice_for(present.as_ref(), why));
     Ok(match kind {
         ClaimKind::Copy(copy) if present.is_some_and(|present| present.id == copy.id) => verdict,

@@ -8,6 +8,7 @@ mod blocklist;
 mod claim;
 mod entry;
 mod exit;
+mod home;
 mod image;
 mod line;
 mod marks;
@@ -472,7 +473,8 @@ impl Lineage for RbdDisk {
         if label.index == 0 && !kind.overrules() {
             opening::refuse_older_than_rivals(self, label.volume).await?;
         }
-        self.ask(move |record| claim::check(record, &label, &kind)).await?.map_err(Error::Volume)
+        let without = claim.without.clone();
+        self.ask(move |record| claim::check(record, &label, &kind, &without)).await?.map_err(Error::Volume)
     }
 
     async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {

@@ -106,6 +106,12 @@ impl Client {
         unsafe { sys::rados_conf_get(self.0, c"mon_host".as_ptr(), &mut 0, 1) == -libc::ENAMETOOLONG }
     }
 
+    /// The cluster's `fsid`.
+    pub fn cluster(&self) -> io::Result<String> {
+        // SAFETY: `id` has that much room.
+        sys::name_from(|id, room| unsafe { sys::rados_cluster_fsid(self.0, id, room) })
+    }
+
     pub fn address(&self) -> io::Result<String> {
         let mut address = null_mut();
         // SAFETY: on success it is a string of ours to free.

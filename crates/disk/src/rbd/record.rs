@@ -20,7 +20,7 @@
 //! had it. They stay listed until they are shut out, so a fence that is cut short is finished by the next.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -71,6 +71,8 @@ pub struct Record {
     pub noting: Mutex<()>,
     /// Held while the stamp is repeated in the tail, which no sync must wait for.
     pub repeating: Mutex<()>,
+    /// This process has noted the image's `home`.
+    pub is_home_noted: AtomicBool,
 }
 
 fn admission(node: Incarnation, admitted: bool) -> Pair {
@@ -88,6 +90,7 @@ impl Record {
             written: Mutex::default(),
             noting: Mutex::default(),
             repeating: Mutex::default(),
+            is_home_noted: false.into(),
         }
     }
 

@@ -17,7 +17,7 @@ use shoal_format::witness::{advice_for, old_disk};
 use super::claim::Verdict;
 use super::image::Image;
 use super::record::Record;
-use super::{marks, tail};
+use super::{home, marks, tail};
 
 /// The disk starts after this, so that by default the count has an object to itself.
 pub const HEADER_BYTES: u64 = 4 << 20;
@@ -119,6 +119,10 @@ pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {
     verify(record)?;
     raise_and_note(record, image, term)?;
     let _alone = record.repeating.lock();
+    if !record.is_home_noted.load(SeqCst) {
+        home::note(image)?;
+        record.is_home_noted.store(true, SeqCst);
+    }
     let (count, branch) = (record.furthest.load(SeqCst), record.branch.load(SeqCst));
     tail::repeat_stamp(image, &encode(Stamp { count, branch }))
 }

@@ -81,6 +81,7 @@ libraries! {
     pub fn rados_conf_get(client: Handle, name: Text, value: *mut c_char, room: usize) -> c_int;
     pub fn rados_connect(client: Handle) -> c_int;
     pub fn rados_shutdown(client: Handle);
+    pub fn rados_cluster_fsid(client: Handle, id: *mut c_char, room: usize) -> c_int;
     pub fn rados_getaddrs(client: Handle, addresses: *mut *mut c_char) -> c_int;
     pub fn rados_wait_for_latest_osdmap(client: Handle) -> c_int;
     pub fn rados_mon_command(
