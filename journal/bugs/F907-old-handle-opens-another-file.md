@@ -38,3 +38,5 @@ One generation for each start of the first store would make far fewer entries. B
 **Cost.** One record of a few bytes for each leader, ten bytes in each checkpoint and greeting, and a binary search for each lookup. Handles into snapshots change once, with the release.
 
 **Limit.** A rollback to a moment before `shoal upgrade` takes the feature away with it.
+
+**A test that had passed by luck.** The leader's one new draw shifts every schedule of the simulation, and `a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work` then missed its mark under seed 1. Every answer was right. The trace had the commit begin 18 µs after the truncation, time enough for a trimming of three steps to end first, so nothing was left to undo. The file now needs 63 steps. The seeds and the assertions are the same.

@@ -226,7 +226,8 @@ fn a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work() {
     play(0..6, shape, async |cluster, [absent, other]| {
         let large = absent.create(Ino::ROOT, "large", FileType::Regular).await.unwrap();
         let own = absent.create(Ino::ROOT, "own", FileType::Regular).await.unwrap();
-        for span in 0..8 {
+        // So many that the trimming can't end before the commit begins, whichever task runs first.
+        for span in 0..128 {
             absent
                 .write(large, span * shoal_format::limits::SPAN_BYTES, Blob(vec![7; 4096].into()))
                 .await
