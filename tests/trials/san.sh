@@ -13,8 +13,8 @@ echo "the guest's verdict: \$?"
 echo o > /proc/sysrq-trigger; sleep 10
 END
     chmod +x "$top/init"
-    TMPDIR=/dev/shm timeout -s KILL "${WAIT:-240}" setsid -w linux.uml mem=1500M rootfstype=hostfs ro init="$top/init" uml_dir="$top" quiet \
-        con=null con0=null,fd:1 < /dev/null 2>&1 | tr -d '\r' | tee "$top/guest.log"
+    TMPDIR=/dev/shm setsid -w timeout -s KILL "${WAIT:-240}" linux.uml mem=1500M rootfstype=hostfs ro init="$top/init" uml_dir="$top" quiet \
+        con=null con0=null,fd:1 < /dev/null 2>&1 | sed -u 's/\r//' | tee "$top/guest.log"
     exit "$(sed -n "s/^the guest's verdict: //p" "$top/guest.log" | grep . || echo 2)"
 fi
 
