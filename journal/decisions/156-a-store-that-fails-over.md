@@ -36,3 +36,15 @@ A prototype tried that on Linux's own target. Nodes would be mere registrants, a
 ## What it costs
 
 A store without a standby sends about six SCSI commands as it starts, and nothing afterwards. A pair's holder sends twenty a second, and so does its standby. Direct I/O copies each request once, into an aligned buffer, and one connection's writes reach the array one at a time. Its throughput hasn't been measured. An array that takes more than a second over a beat, while it answers the standby's reads promptly, causes a takeover that wasn't needed.
+
+## Planted bugs
+
+| Broken | Noticed by |
+|---|---|
+| No reservation (release 0.3.0) | The trial `second-store-on-a-lun` |
+| PREEMPT without ABORT | `shoal store --test-fence` on Linux's target: 2 late writes in 3 fences |
+| The lease is always held | At first only by a mark, so `a_store_is_silent_by_the_time_that_its_successor_answers` was added |
+| A lost path is reported as a bad sector | `a_lost_path_is_not_taken_for_a_bad_sector` |
+| No server need vouch | `a_successor_needs_the_word_of_one_server` |
+| Any last beat is proof | `a_lun_that_was_rolled_back_stays_closed` |
+| A gap doesn't void the proof | At first not by that scenario, whose paused servers had later answers waiting in their sockets. It now lets those arrive first |

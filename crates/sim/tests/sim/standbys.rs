@@ -173,6 +173,21 @@ fn a_deposed_store_that_does_not_know_it_confirms_no_lead() {
 }
 
 #[test]
+fn a_store_is_silent_by_the_time_that_its_successor_answers() {
+    on_arrays(0..4, async |cluster, _| {
+        let (env, old) = (cluster.outside.env(), holder(cluster, 1));
+        let new = cluster.pair(1).into_iter().find(|store| *store != old).unwrap();
+        let [old_device, new_device] = [old, new].map(|store| shoal_disk::device(&env, &store.to_string()));
+        let disk = old_device.open(Access::Observer).await.unwrap();
+        disk.lead().await.unwrap();
+        cluster.world.slow_disks.lock().insert(old, LONG);
+        new_device.open_when_reachable(Access::Observer).await.unwrap();
+        assert!(env.timeout(10 * SECOND, disk.lead()).await.is_err(), "a deposed store says who leads");
+        assert!(cluster.process(old).is_alive());
+    });
+}
+
+#[test]
 fn of_two_standbys_one_takes_over() {
     on_arrays(0..6, async |cluster, nodes| {
         let (lost, third) = (holder(cluster, 0), Machine::Store(200));
@@ -220,6 +235,8 @@ fn a_lun_that_was_rolled_back_stays_closed() {
             let paused = Vec::from_iter(cluster.servers().filter(|it| *it != leader.machine).chain(standby));
             paused.iter().for_each(|machine| cluster.process(*machine).strike(Blow::Pause(LONG)));
             let snapshot = array.snapshot();
+            // The answers that the paused servers have yet to read must be from before.
+            cluster.world.sleep(SECOND).await;
             save(&nodes[0], "later").await;
             cluster.world.sleep(3 * SECOND).await;
 
