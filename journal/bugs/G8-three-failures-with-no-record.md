@@ -19,11 +19,11 @@ That record wasn't at hand, so I made three runs of 0.3.0 on Debian's 6.12.124, 
 **The fix** (`faults/platform.rs`) goes by the manual's own conditions: the kernel's version, the user and the device. To ask the mount, or to excuse every `ENODEV`, would have been shorter, but would excuse a mount that refuses by mistake.
 A refused store must leave no trace, and the report says how many calls went untested. A machine that lacks only `mbind` still gets errors, since the tool can't see that.
 
-With the fix, the same guest gave no wrong answer, and 14 refused mappings.
+With the fix, seeds 1 and 2 in the same guest gave no wrong answer, with 14 and 11 refused mappings, and with mounts that died. The guest ran out of time during a third.
 
 ## 2. One wrong answer while the first store stood still: not found
 
-`clients-beside-a-slow-first-store` ran 16 times on 0.3.0, two at once on three crowded cores. All were clean.
+`clients-beside-a-slow-first-store` ran 26 times on 0.3.0, on three crowded cores. A denser kind ran 6 times, with five times the rate offered, standbys answering every search, and the store running for 100 ms between stops. All were clean. In three more runs the cluster didn't come up within 30 s, since I had overloaded the cores.
 
 **The standby's freshness** (`search/freshness.rs`) has three ways to an answer, and I found no gap in any. Each needs a bound on the journal's end, and proof that no later leader had published, both asked for after the search arrived.
 
@@ -41,7 +41,8 @@ By the trial's rates that would happen about once in 10,000 runs, and more often
 
 ## 3. The profile `killed` failed once: not found
 
-It ran 7 times for 60 s on 0.3.0, with new seeds, on the same cores. Each had only K3, which is listed, and so ended with 3.
+It ran 10 times for 60 s on 0.3.0, with new seeds, on the same cores. Each had only K3, which is listed.
+Two of them first ended with 2, because my copy of the scripts lacked `OPEN.md`. Their records were kept, and were judged again.
 
 ## Records are now kept
 

@@ -53,6 +53,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | K3 | `FIONREAD` is wrong on a node without a lease, and can differ between nodes during an append. So can the size that is held against `RLIMIT_FSIZE` during a truncation, which gives `EFBIG`. `FIONREAD` stays wrong after an outage if the node has [no way to the file](../../docs/internals/coherence.md#the-end-of-a-growing-file). Use `fstat` | [No](K-the-kernels-own.md) | `unasked-size`, `sizes-out-of-step` |
 | K4 | The position after an append may lack other nodes' appends. Seek to the end. So may the size that is held against `RLIMIT_FSIZE`, for a caller outside the mount's PID namespace | [No](K-the-kernels-own.md) | `append-position` |
 | K7 | Mapped pages and ends of open files can be stale on a machine where none of Shoal's processes runs and that isn't waited for: its node, warden and sentinel were all killed; or node and warden are stopped, and it is cut off or evicted. A stop or a suspension does drop the pages of files that aren't open with `O_RDWR`, unless the node ran on after its warden had stopped, or a page was being read. [The kernel asks nobody](W23-no-time-limits.md#what-is-the-platforms). Use `read`, and stop a node's programs along with it | [No](../decisions/150-a-final-invalidation.md): Linux gives the final invalidation up at `SIGKILL`, and a dirty page needs its node | `suspended-writer-cut-off`, `mapping-killed-with-no-guard` |
+| G8 | `bench judge` once reported a wrong answer while the first store stood still for 1.5 s at a time, and the profile `killed` once failed. Both records were lost, and neither has happened again | [No cause is known](G8-three-failures-with-no-record.md). Keep the record of the next | `clients-beside-a-slow-first-store`, which passes |
 | | **Hangs** | | |
 | F210 | If another program fills the file system beneath a store, the store stops, and the whole cluster waits. Make room, and start it again | [Only](F210-a-full-host-stopped-the-cluster.md) by allocating every grant in advance | `host-filled-by-another-program` |
 | F238 | While the file system beneath a sparse disk is full, each `ENOSPC` takes 10 s, and an `msync` of scattered stores can wait for a minute or more. Make room there, or make each disk no larger than what holds it | [Its cause isn't traced](F238-scattered-stores-wait-on-a-full-host.md) | `scattered-stores-wait-on-a-full-host` |

@@ -43,5 +43,6 @@ The second is the method's limit: a race *within* one machine can still change a
 ## What it costs
 
 The whole table, beside one idle mount and beside 100, took 234 s on three cores that other work kept busy, and 275 s of processor time. One row takes about a second.
+The 39 rows beside one idle mount came out the same in seven more runs. Those took from 1 to 6 minutes, as fault tests and an emulated guest crowded the same cores.
 
 `bench/count-requests.py` and its test stay. They count `stat`, `ls` and `tar`, which the table doesn't have, and show the requests' kinds.
