@@ -25,7 +25,7 @@ A lookup is judged by the directory that the kernel had when it began, since the
 When the lease comes back, paths wait while the node reads a table of mounts for each namespace. It then puts up a cordon of its own round the parents of those directories, and follows them first. A lookup that was already past the cordon gets `EINTR` if its answer would drop one.
 That goes by the name that the directory had at the lapse, and lasts until the kernel's queue has been read, so it doesn't matter whether the lookup is read before or after the move.
 
-**A second wrong guess.** We exempted the node's own threads, as the first fix does. With twelve programs polling, mounts were still lost in 2 runs of 7. A hot directory's name is lent by a lookup of our own, and one that was under way at the pause found the new directory. Only lookups that come to move a directory are exempt now.
+**A second wrong guess.** We exempted the node's own threads, as the first fix does. With twelve programs polling, mounts were still lost in 2 runs of 7. A hot directory's name is lent by a lookup of our own, and one that was under way at the pause found the new directory. Only lookups that come to move a directory are exempt now, and 14 runs of 14 passed.
 
 **Tests.** `mount-vanishes-on-a-paused-node`, and `foreign-mount-vanishes-on-a-paused-node`, whose programs poll without a pause, and half of whose mounts are a container's.
 

@@ -25,7 +25,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | | **Leaks** | | |
 | U10 | From reading only: a revoked machine that takes over the first store's address can pose as the volume to a process that has never heard of the revocation. The cluster's key can't be revoked, so [give each machine its own](../../docs/deploying.md#a-key-for-each-machine). Searches don't ask security modules about each file. An unseen user 0 without capabilities can move a directory that another node has just put in place of its own | None is known | None: [not reproduced](U10-revocations-and-security-modules.md) |
 | S27 | Outside the mount's PID namespace, user 0 can list the names of `trusted.` attributes without `CAP_SYS_ADMIN`, though not read them. The kernel sends the same request for both. Run the node in the machine's own namespace | [No](S27-names-of-trusted-attributes.md), except by failing root's `cp -a` | `unseen-root-lists-trusted-names` |
-| F142 | A mount that covers a file stays on the old name if another node renames that file. The file can then be read under its new name. Cover its directory instead | [Perhaps](F142-mount-on-a-renamed-file.md), if nodes followed the names of files as they do those of directories | `mount-on-a-renamed-file` |
+| F142 | A mount that covers a file can stay on the old name, or vanish, when another node renames that file: if the file has several names, or its old directory is removed first; if the mount is read-only, isn't root's, or can see no process of the cover's namespace; or if the cover is only seconds old on a node that keeps meeting other nodes' renames and deletions. The file can then be read under its new name. Cover its directory instead | [Only](F142-mount-on-a-renamed-file.md) by making every rename wait for the nodes that have seen the file: Linux tells a node of no mount | `mount-on-a-renamed-link` |
 | F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): denying the directory's permissions was tried, and let a masked file be reached. Look for the mount in every namespace | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
 | G15 | A write of part of a block of a released file waits for S3, and meanwhile holds up `chmod`, `mv` and `rm` of that file on its node, and then its directory. Stage the file first | [Yes](../decisions/142-sorting-s3s-answers.md), with a new feature: store the block with its gaps noted | `waiting-for-a-released-file` |
 | | **Wrong answers** | | |

@@ -33,6 +33,7 @@ use crate::caller::path_prefetch::WholePaths;
 use crate::coherence::attrs::mode_history::KeptModes;
 use crate::coherence::attrs::nlink::Unlinkers;
 use crate::coherence::dentries::cached_names::LentNames;
+use crate::coherence::dentries::covered_files::CoveredFiles;
 use crate::coherence::dentries::dropping_threads::Droppers;
 use crate::coherence::dentries::last_lookup::Sightings;
 use crate::coherence::dentries::late_moves::LateMoves;
@@ -84,6 +85,7 @@ pub struct Mounted {
     pub(crate) moves: Moves,
     pub(crate) old_names: submounts::OldNames,
     pub(crate) late_moves: LateMoves,
+    pub(crate) covered_files: CoveredFiles,
     pub(crate) droppers: Droppers,
     pub(crate) lent_names: Arc<LentNames>,
     pub gates: Arc<Gates>,
@@ -146,6 +148,7 @@ impl Mounted {
             moves,
             old_names: Default::default(),
             late_moves: LateMoves::default(),
+            covered_files: CoveredFiles::default(),
             droppers: Droppers::default(),
             lent_names: Arc::default(),
             gates: Arc::default(),

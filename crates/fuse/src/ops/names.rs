@@ -36,6 +36,9 @@ impl Mounted {
             self.spare_link_count(asker, &found).await;
             return Ok(found);
         }
+        if let Some(found) = self.look_up_for_replay(asker.thread, (dir, name)).await {
+            return found;
+        }
         let is_last = !matches!(name, b"." | b"..")
             && self.whole_paths.may_pay(&self.node, dir, name)
             && !Box::pin(self.whole_paths.lock(&self.node, &self.rings, asker, dir, name)).await;
@@ -115,11 +118,13 @@ impl Mounted {
         let look = || self.retries.lookup(&self.node, thread, place.0, &place.1);
         let found = look().await;
         if let Ok(_) | Err(Error::NotFound) = found {
-            let found = found.as_ref().ok().map(|found| found.ino);
-            if self.would_drop_protected(thread, &place, found).await {
-                found.inspect(|ino| self.withhold(*ino));
-                return Err(Error::Interrupted);
-            }
+            let (found, ino) = (found.as_ref().ok(), found.as_ref().ok().map(|found| found.ino));
+            let kept = if self.would_drop_protected(thread, &place, ino).await {
+                Err(Error::Interrupted)
+            } else {
+                self.keep_covers(&place, found).await
+            };
+            kept.inspect_err(|_| ino.into_iter().for_each(|ino| self.withhold(ino)))?;
         }
         let had = self.known.directory_at(&place).or(asked_about);
         match found {
@@ -303,7 +308,9 @@ impl Mounted {
             seen.others(),
             unless_killed_first(self.node.env(), asker.thread, self.node.unlink_as(&actor, dir, name)),
         );
-        or_again(unlinking.await, seen.is_in_doubt).map(|((), unanswered)| unanswered)
+        let ((), unanswered) = or_again(unlinking.await, seen.is_in_doubt)?;
+        self.covered_files.names.unlinked((dir, name));
+        Ok(unanswered)
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
@@ -337,6 +344,9 @@ impl Mounted {
         to @ (new_dir, new): (Ino, &[u8]),
         how: Rename,
     ) -> Result<(Option<Unanswered>, Vec<Closed>)> {
+        if self.covered_files.take_replay(asker.thread) {
+            return Ok((None, Vec::new()));
+        }
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
@@ -366,6 +376,7 @@ impl Mounted {
         drop(under_way);
         let mut misplaced = Vec::new();
         if changed.is_ok() {
+            self.covered_files.names.renamed(from, to, how == Rename::Exchange);
             let found = [source.directories(), target.directories()];
             misplaced = found.concat();
             self.known.renamed(
@@ -415,6 +426,7 @@ impl Mounted {
     /// The node has counted a lookup that the kernel won't hear of, and so will never forget.
     pub(crate) fn withhold(&self, ino: Ino) {
         let gone = self.let_go([(ino, 1)].into_iter());
+        self.covered_files.forget(&gone);
         self.warden.forget(gone.into_iter().map(crate::warden::sweep::Inode::File));
     }
 
@@ -427,6 +439,7 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
+        self.covered_files.forget(&gone);
         self.locks.forget(&gone);
         self.lent_names.forget(&gone);
         self.unlinkers.forget(&gone);

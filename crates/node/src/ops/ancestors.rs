@@ -85,6 +85,15 @@ impl Node {
         finding.await
     }
 
+    /// A file's directory and its name there, if it has exactly one.
+    pub async fn only_name(&self, ino: Ino) -> Result<Option<(Ino, Vec<u8>)>> {
+        let finding = self.core.transact(Effect::Reads, |txn| {
+            let file = File::load(txn, ino, Intent::Pass)?;
+            Ok((file.nlink == 1).then(|| (file.parent, file.name.to_vec())))
+        });
+        finding.await
+    }
+
     /// The steps from the root down to a directory. Each was true at some moment, but not all at the same.
     pub async fn trail(&self, mut dir: Ino) -> Result<Vec<Whereabouts>> {
         let mut trail = Vec::<Whereabouts>::new();

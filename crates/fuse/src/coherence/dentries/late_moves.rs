@@ -36,6 +36,10 @@ pub struct LateMoves {
 }
 
 impl LateMoves {
+    pub fn is_protected(&self, place: &Place) -> bool {
+        self.protected.lock().iter().any(|(_, at, _)| at == place)
+    }
+
     /// Says whether there was one to wait for.
     pub async fn outwait_survey(&self) -> bool {
         let is_surveying = self.is_surveying.load(SeqCst);

@@ -1,8 +1,10 @@
-//! The kernel's names, and directories that move.
+//! The kernel's names, and files and directories that move.
 
 pub mod barrier_ops;
 pub mod cached_names;
+pub mod covered_files;
 pub mod dropping_threads;
+mod file_names;
 pub mod follow_moves;
 pub mod last_lookup;
 pub mod late_moves;
