@@ -11,7 +11,7 @@ use shoal_cluster::{Bar, say};
 use shoal_copy::{DEFAULT_JOBS, Event, MAX_JOBS, Options, Part, Progress, Tags};
 use shoal_format::path_text;
 
-use crate::tag::import::{Spelling, open_manifest};
+use crate::tag::import::{Spelling, open_manifest, report};
 use crate::{print, print_json};
 
 #[derive(Args)]
@@ -103,6 +103,6 @@ impl Copy {
         let read = || Tags::read(manifest, self.spelling.cells(), [&self.source, &self.dest], &progress);
         let tags = Bar::following(|| bar.reach(progress.seen.load(Relaxed) as usize), read);
         drop(bar);
-        tags.map(Some).with_context(|| path.display().to_string())
+        tags.map(Some).map_err(|error| report(error.into(), path))
     }
 }

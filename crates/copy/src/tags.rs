@@ -18,7 +18,7 @@ use shoal_files::tree::Tree;
 use shoal_files::{Progress, about};
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::{Tag, codec};
-use shoal_tagging::{Cells, Error, Import, Pass, Row};
+use shoal_tagging::{Cells, Error, Faults, Import, Row};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The hash of a row's path, and the row's offset and length, of 8, 8 and 4 bytes. They are big-endian, and so sort as bytes.
@@ -43,20 +43,15 @@ impl Tags {
         let prefixes = [source, dest].map(|it| [std::path::absolute(it), it.canonicalize()]);
         let prefixes = Vec::from_iter(prefixes.into_iter().flatten().flatten());
         let spool = || tempfile::tempfile().map(BufWriter::new).map_err(Error::Spool);
-        let (mut rows, mut index, mut offset) = (spool()?, spool()?, 0u64);
-        let mut import = Import::open(manifest, cells)?;
-        while let Some(batch) = import.next_batch(&prefixes)? {
+        let (mut rows, mut index, mut offset, mut faults) = (spool()?, spool()?, 0u64, Faults::default());
+        for batch in Import::open(manifest, cells)?.judge(&prefixes)? {
             progress.check_cancelled().map_err(Error::Read)?;
-            // Rows come again with their tags, once all have been read.
-            if batch.pass == Pass::Check {
-                continue;
-            }
             let encode = |row: Row| {
                 let path = resolve(&tree, &row.path).map_err(|error| row.failed(error))?;
                 Ok((xxh3_64(&path), codec::encode::<Record>(&(row.number, path, row.retag.set))))
             };
-            for encoded in batch.rows.into_par_iter().map(encode).collect::<Vec<Result<_, Error>>>() {
-                let (hash, record) = encoded?;
+            for encoded in batch?.into_par_iter().map(encode).collect::<Vec<_>>() {
+                let Ok((hash, record)) = encoded.map_err(|error| faults.add(error)) else { continue };
                 let slot =
                     [&hash.to_be_bytes()[..], &offset.to_be_bytes(), &(record.len() as u32).to_be_bytes()];
                 index
@@ -66,7 +61,11 @@ impl Tags {
                 offset += record.len() as u64;
                 progress.seen.fetch_add(1, Relaxed);
             }
+            if faults.is_full() {
+                break;
+            }
         }
+        faults.into_result()?;
         let flushed = |file: BufWriter<File>| file.into_inner().map_err(|error| Error::Spool(error.into()));
         // SAFETY: the file has no name, so nothing else changes it.
         let mut index = unsafe { MmapMut::map_mut(&flushed(index)?) }.map_err(Error::Spool)?;
