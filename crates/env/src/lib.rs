@@ -48,7 +48,7 @@ pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use revocations::{Revocations, peer_key};
 pub use signal::Signal;
-pub use socket::{Delivery, Packets, is_remote, own_address};
+pub use socket::{Delivery, Meter, Packets, is_remote, own_address};
 pub use spell::{Spell, Turn};
 pub use time::Instant;
 pub use timings::Timings;
@@ -138,6 +138,10 @@ pub trait Host: Send + Sync {
         false
     }
     async fn connect(&self, address: &str) -> io::Result<Stream>;
+    /// For a stream that hasn't been secured yet. It means nothing once that is dropped.
+    fn meter(&self, stream: &Stream) -> Meter {
+        Delivery::of(stream).meter()
+    }
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
     /// Accepts on a socket that is listening already. Only a real machine can.
     async fn adopt(&self, _: std::net::TcpListener) -> io::Result<Box<dyn Listener>> {

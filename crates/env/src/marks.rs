@@ -41,6 +41,8 @@ pub enum Mark {
     LeaderFoundGone,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
     OutageExcused,
+    /// A silent node's locks were needed, and it kept them because its link loses packets.
+    LossExcused,
     /// A leader has outlasted the longer leases of its predecessors.
     LeaseShortened,
     JournalBatch,

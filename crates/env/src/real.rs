@@ -282,7 +282,7 @@ impl Host for RealHost {
         if let Some(conductor) = Conductor::get() {
             return stream(self.on_runtime(conductor.connect(addresses.first().copied())).await?);
         }
-        let socket = self.on_runtime(async move { TcpStream::connect(&addresses[..]).await }).await?;
+        let socket = self.on_runtime(async move { socket::dial(&addresses).await }).await?;
         // Dialling a dead port on this machine often enough ends in being given that very port, and
         // so in talking to ourselves. That would keep its owner from coming back.
         if socket.local_addr()? == socket.peer_addr()? {

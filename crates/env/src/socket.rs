@@ -6,10 +6,11 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -32,6 +33,8 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
+        // Most messages are one packet, whose loss only a timeout shows. This keeps the first six timeouts from doubling.
+        set_option(stream.as_raw_fd(), libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
         Self { stream: Some(stream), has_moved: false }
     }
 
@@ -44,6 +47,18 @@ impl Socket {
         }
         Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
+}
+
+/// Linux sends a lost SYN again only after a second, which is much of a lease. So further attempts start beside the first.
+pub async fn dial(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    const ATTEMPTS: u32 = 4;
+    let attempt = |number| async move {
+        if number > 0 {
+            tokio::time::sleep(Duration::from_secs(1) / ATTEMPTS * number).await;
+        }
+        TcpStream::connect(addresses).await
+    };
+    futures::future::select_all((0..ATTEMPTS).map(|number| Box::pin(attempt(number)))).await.0
 }
 
 fn tcp_of(stream: &Stream) -> Option<&TcpStream> {
@@ -72,12 +87,14 @@ pub struct Packets {
 impl Packets {
     #[must_use]
     pub fn since(self, earlier: Self) -> Self {
-        Self {
-            sent: self.sent.saturating_sub(earlier.sent),
-            delivered: self.delivered.saturating_sub(earlier.delivered),
-        }
+        // The counts wrap, and can go back by a few.
+        let advance = |from: u32, to: u32| to.wrapping_sub(from).cast_signed().max(0).cast_unsigned();
+        Self { sent: advance(earlier.sent, self.sent), delivered: advance(earlier.delivered, self.delivered) }
     }
 }
+
+/// Gives all of a connection's packets so far. `None` while it waits to repair a loss, since the peer may have gone.
+pub type Meter = Box<dyn Fn() -> Option<Packets> + Send + Sync>;
 
 /// Tells whether a peer's kernel has acknowledged what was sent, as it does even for a process that is stopped.
 #[derive(Clone, Copy)]
@@ -95,8 +112,12 @@ impl Delivery {
         self.0.into_iter().for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
     }
 
-    /// All so far. `None` unless it is TCP.
-    pub fn packets(self) -> Option<Packets> {
+    /// It gives nothing unless the stream is TCP.
+    pub fn meter(self) -> Meter {
+        Box::new(move || self.packets())
+    }
+
+    fn packets(self) -> Option<Packets> {
         // SAFETY: it holds only integers.
         let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
         let mut len = size_of_val(&info) as libc::socklen_t;
@@ -105,12 +126,13 @@ impl Delivery {
             libc::getsockopt(self.0?, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len)
         };
         // The count of retransmissions would miss what our own machine's queue has dropped.
-        let (sent, delivered) = (
-            info.tcpi_data_segs_out.wrapping_sub(info.tcpi_unacked.saturating_sub(info.tcpi_sacked)),
-            info.tcpi_delivered,
-        );
+        let under_way = info.tcpi_unacked.saturating_sub(info.tcpi_sacked) + info.tcpi_retrans;
+        let sent = info.tcpi_data_segs_out.wrapping_sub(under_way);
+        // A packet that arrived twice shows a loss on the way back.
+        let delivered = info.tcpi_delivered.wrapping_sub(info.tcpi_dsack_dups);
+        let is_stalled = info.tcpi_retransmits > 0 || info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0;
         // Before Linux 4.18 the kernel doesn't count deliveries.
-        (code == 0 && delivered > 0).then_some(Packets { sent, delivered })
+        (code == 0 && info.tcpi_delivered > 0 && !is_stalled).then_some(Packets { sent, delivered })
     }
 
     /// Always true of a stream that isn't TCP.

@@ -215,6 +215,7 @@ impl Accounts {
             Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},
             Record::WardenListens { who, .. }
             | Record::KernelFiles { who, .. }
+            | Record::LinkLossy { who, .. }
             | Record::Forfeit { who, .. } => _ = self.open(*who)?,
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");

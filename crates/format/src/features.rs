@@ -40,6 +40,8 @@ pub const KEYS: &str = "keys";
 pub const FORFEITS: &str = "forfeits";
 /// Mounts list [what their kernels keep](crate::kernel_files).
 pub const KERNEL_FILES: &str = "kernel_files";
+/// The leader lists the nodes whose links lose packets.
+pub const LOSSY_LINKS: &str = "lossy_links";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
 /// The volume has had a [repair](crate::repair). Each turns it on again, and its state counts those.
@@ -57,6 +59,7 @@ const KNOWN: &[&str] = &[
     GENERATIONS,
     KERNEL_FILES,
     KEYS,
+    LOSSY_LINKS,
     PARITY,
     RELEASE,
     REMOVALS,
@@ -111,7 +114,7 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [COLD, FORFEITS, GENERATIONS, KERNEL_FILES, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
+            [COLD, FORFEITS, GENERATIONS, KERNEL_FILES, LOSSY_LINKS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
                 .map(|name| (name.into(), Bytes::new()))
                 .into(),
             totals,

@@ -170,6 +170,11 @@ pub enum Record {
     },
     /// The inodes that are given out from now on have this [generation](crate::generation).
     Generation(u32),
+    /// This node's link has begun to lose packets, or has ceased to.
+    LinkLossy {
+        who: Incarnation,
+        is_lossy: bool,
+    },
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -1,6 +1,6 @@
 //! The volume's state: the last checkpoint, with the journal's records since applied in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,6 +84,18 @@ impl State {
         self.features.state(features::FORFEITS).expect("it is checked as a checkpoint is read")
     }
 
+    /// The open nodes whose links lose packets. It only puts fences off, so a list that can't be read counts as empty.
+    pub fn lossy_links(&self) -> BTreeSet<Incarnation> {
+        self.features.state(features::LOSSY_LINKS).unwrap_or_default()
+    }
+
+    fn note_link(&mut self, who: Incarnation, is_lossy: bool) {
+        let mut all = self.lossy_links();
+        if if is_lossy { all.insert(who) } else { all.remove(&who) } {
+            self.features.set_state(features::LOSSY_LINKS, &all);
+        }
+    }
+
     /// `None` if the record leaves them as they are.
     fn forfeiting_after(&self, record: &Record) -> Result<Option<Forfeiting>, Refusal> {
         let mut all = self.forfeiting();
@@ -138,6 +150,12 @@ impl State {
                 "the volume lacks the feature for kernels' files"
             );
             require!(list.is_sound(), "a kernel's files are too many, or out of order");
+        }
+        if let Record::LinkLossy { .. } = record {
+            require!(
+                self.features.has(features::LOSSY_LINKS),
+                "the volume lacks the feature for lossy links"
+            );
         }
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
@@ -198,6 +216,11 @@ impl State {
                 self.wardens.remove(who);
                 self.features.remove_kernel_files(*who);
             }
+            _ => {}
+        }
+        match *record {
+            Record::LinkLossy { who, is_lossy } => self.note_link(who, is_lossy),
+            Record::Closed { who, .. } | Record::Away { who, .. } => self.note_link(who, false),
             _ => {}
         }
         let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;

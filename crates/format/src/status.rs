@@ -150,6 +150,8 @@ pub struct MemberStatus {
     pub committed: Committed,
     /// As of its last heartbeat. `None` until this leader has had one.
     pub served: Option<Served>,
+    /// Its link loses packets, so it may be silent for longer before it is fenced.
+    pub is_lossy: crate::release::Since<18, bool>,
 }
 
 /// What a node has done since its process started, of which no commit tells.

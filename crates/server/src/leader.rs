@@ -416,7 +416,7 @@ impl Leader {
                 notes.clone().keep_up(env.clone(), settings.heartbeat, published.clone()),
             ),
             env.start(locks::LANE, members::reclaim(members.clone())),
-            env.start(locks::LANE, members::count_down(members.clone())),
+            env.start(locks::LANE, members::keep_records(members.clone())),
             env.start(locks::LANE, locks.clone().run()),
             env.start(locks::LANE, members::find_wardens(members.clone())),
             env.start(locks::LANE, parts.spreader.clone().run()),

@@ -66,6 +66,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let is_damaged = |disk| damaged_data.iter().any(|it| it.block.addr.disk() == disk);
     let removal = reporter.remover.report(is_damaged);
     let roster = reporter.members.roster.lock();
+    let links = reporter.members.links.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
 
@@ -82,6 +83,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
                 silent_s: seat.map_or(0.0, |seat| (now - seat.last_heard).as_secs_f64()),
                 served: seat.and_then(|seat| seat.served),
                 has_unsafe_sendfile: seat.is_some_and(|seat| seat.has_unsafe_sendfile),
+                is_lossy: shoal_format::release::Since(links.is_lossy(*who)),
                 commits: member.counter,
                 committed: published.tally.by_member.get(who).copied().unwrap_or_default(),
             }

@@ -4,11 +4,9 @@
 //! of its locks is handed on. Later records say what is left, or each failover would start that time again.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_disk::Result;
 use shoal_env::Instant;
 use shoal_format::Incarnation;
 use shoal_format::record::Record;
@@ -58,13 +56,9 @@ impl Members {
         });
         due.collect()
     }
-}
 
-/// Apart from the watch, since the journal may have to wait for room.
-pub async fn count_down(members: Arc<Members>) -> Result<()> {
-    loop {
-        let records = members.count_down(members.env.now());
-        futures::future::join_all(records.into_iter().map(|record| members.journal.append(record))).await;
-        members.env.sleep(members.settings.heartbeat).await;
+    pub(super) async fn record_absences(&self) {
+        let records = self.count_down(self.env.now());
+        futures::future::join_all(records.into_iter().map(|record| self.journal.append(record))).await;
     }
 }

@@ -1,8 +1,8 @@
 //! What becomes of a node that goes silent.
 //!
 //! It is left alone until its lease is over *and* somebody needs its locks, so a pause usually costs
-//! nothing. An outage that hits everybody doesn't count against it (`outages`). Nor is it fenced while its kernel
-//! may still answer from its cache (`wardens`).
+//! nothing. An outage that hits everybody doesn't count against it (`outages`), and losses on its own link buy it time (`links`).
+//! Nor is it fenced while its kernel may still answer from its cache (`wardens`).
 //!
 //! At first a fence only stops its commits. It forfeits the locks that are needed, and may come back (`forfeits`).
 //! One that has yet to declare its locks to a new leader may have a stand-in for that (`stand_ins`).
@@ -14,10 +14,10 @@
 
 mod away;
 mod commits;
-mod congestion;
 mod forfeits;
 mod knocks;
 mod leases;
+mod links;
 mod lock_servers;
 mod notices;
 mod outages;
@@ -35,7 +35,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use shoal_disk::{Result, Volume};
-use shoal_env::{Delivery, Env, Instant, Mark, Milestone, Packets, Signal};
+use shoal_env::{Env, Instant, Mark, Meter, Milestone, Signal};
 use shoal_format::accounts::Standing;
 use shoal_format::record::Record;
 use shoal_format::spread::LockMap;
@@ -44,11 +44,11 @@ use shoal_format::{ExtentSet, Incarnation, Settings};
 use tracing::warn;
 
 use self::away::Countdowns;
-pub use self::away::count_down;
 pub use self::commits::Late;
 use self::forfeits::Forfeit;
 use self::knocks::Knocks;
 pub use self::leases::with_slack;
+use self::links::{Links, Meters};
 pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
 pub use self::notices::Posted;
@@ -80,7 +80,9 @@ pub struct Members {
     pub roster: Mutex<Roster>,
     pub notices: Notices,
     wardens: Wardens,
-    congestion: Mutex<congestion::Congestion>,
+    /// It nests inside the roster's mutex.
+    pub links: Mutex<Links>,
+    meters: Meters,
     pub lock_servers: LockServers,
     countdowns: Countdowns,
     /// A member has been closed.
@@ -110,6 +112,7 @@ impl Members {
         took_lead: Instant,
     ) -> Self {
         let roster = Mutex::new(Roster::new(&published.read().state, &settings, took_lead));
+        let links = Mutex::new(Links::new(&settings, published.read().state.lossy_links(), took_lead));
         let (notices, lock_servers, countdowns, closed) = Default::default();
         let members = Self {
             env,
@@ -122,7 +125,8 @@ impl Members {
             roster,
             notices,
             wardens: Wardens::default(),
-            congestion: Mutex::default(),
+            links,
+            meters: Meters::default(),
             lock_servers,
             countdowns,
             closed,
@@ -136,17 +140,14 @@ impl Members {
         change(&mut self.roster.lock())
     }
 
-    /// Gives what to call whenever bytes arrive on one of a node's connections.
-    pub fn listen_to(self: Arc<Self>, who: Incarnation, connection: Delivery) -> impl FnMut(&[u8]) {
-        let (mut noted, mut counted) = (None, Packets::default());
+    /// Gives what to call whenever bytes arrive on one of a node's connections. Its packets are counted while that lasts.
+    pub fn listen_to(self: Arc<Self>, who: Incarnation, meter: Meter) -> impl FnMut(&[u8]) {
+        let (mut noted, metered) = (None, self.meters.add(who, meter));
         move |_| {
-            let now = self.env.now();
+            let (now, _held) = (self.env.now(), &metered);
             if noted.is_none_or(|noted| now - noted >= self.settings.heartbeat / 2) {
                 noted = Some(now);
                 self.with_roster(|roster| roster.note_bytes(who, now));
-                if let Some(all) = connection.packets() {
-                    self.congestion.lock().count(who, all.since(std::mem::replace(&mut counted, all)));
-                }
             }
         }
     }
@@ -220,7 +221,7 @@ pub async fn watch(
     let Members { env, settings, journal, .. } = &*members;
     let turns_given = || journal.ahead(|accounts| accounts.stepped_aside).0;
     let mut outages = Outages::new(settings, turns_given() > 0, env.now());
-    let (mut retelling, mut has_had_standby) = (Retelling::default(), false);
+    let (mut retelling, mut most_servers) = (Retelling::default(), 1);
     let (mut knocks, patience) = (Knocks::new(env.now()), settings.lease.min(LONGEST_DEAFNESS));
     members.close_inherited_forfeits().await;
     loop {
@@ -236,11 +237,12 @@ pub async fn watch(
         let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
         let now = env.now();
         let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
-        // A link that loses packets soon costs us our helpers too.
-        has_had_standby |= servers > 1;
-        outages.note_congestion(members.congestion.lock().is_present(settings.lease, now), now);
+        most_servers = servers.max(most_servers);
+        let packets = members.meters.read();
         let silent = members.with_roster(|roster| {
-            outages.observe(before, &roster.seats, now);
+            let links = &mut *members.links.lock();
+            links.judge(&roster.seats.iter().map(|(who, it)| (*who, it.last_heard)).collect(), &packets, now);
+            outages.observe(before, &roster.seats, links, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > settings.longest_silence();
             roster.seats.values().filter(is_silent).flat_map(Seat::holders).collect()
         });
@@ -253,8 +255,12 @@ pub async fn watch(
             let has_come_round = own_turn.is_some_and(|ago| ago <= turns.into());
             let may_be_another = usize::from(turns) + 1 < servers || !has_come_round;
             // A link that loses packets may be faulty or full. Only another server can show which, so one gets a try.
-            let may_step_aside = match outages.is_congested {
-                true => turns == 0 && has_had_standby,
+            // Not if a sound node and every standby still get through: they are all on our side of the losses.
+            let links = &*members.links.lock();
+            let is_any_sound =
+                || roster.seats.iter().any(|(who, it)| links.is_sound(*who, it.last_heard, now));
+            let may_step_aside = match links.is_congested() {
+                true => turns == 0 && most_servers > 1 && (servers < most_servers || !is_any_sound()),
                 false => turns == 0 || may_be_another && !outages.has_heard_anyone(),
             };
             if roster.seats.values().any(|seat| !seat.closing) {
@@ -262,7 +268,7 @@ pub async fn watch(
             } else if is_wanted {
                 return Verdict::StepAside;
             }
-            judge(&members, roster, &retelling, &outages, may_step_aside, now)
+            judge(&members, roster, &retelling, &outages, links, may_step_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -271,6 +277,7 @@ pub async fn watch(
                     "most nodes are silent; letting another server try before they are fenced"
                 );
                 env.mark(Mark::SteppedAside);
+                members.record_lossy_links().await;
                 let _ = journal.append(Record::SteppedAside { lately: true }).await;
                 return Ok(());
             }
@@ -293,6 +300,7 @@ fn judge(
     roster: &mut Roster,
     retelling: &Retelling,
     outages: &Outages,
+    links: &Links,
     may_step_aside: bool,
     now: Instant,
 ) -> Verdict {
@@ -310,7 +318,7 @@ fn judge(
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     // On such a link stray bytes get through, but only a heartbeat shows that a node is served.
-    let last_sign = |seat: &Seat| if outages.is_congested { seat.last_heard } else { seat.last_sign() };
+    let last_sign = |seat: &Seat| if links.is_congested() { seat.last_heard } else { seat.last_sign() };
     let is_anyone_missed =
         unclosed().any(|(_, seat)| outages.silence(last_sign(seat), now) > with_slack(patience));
     // The silence of a node that is evicted, dead or fenced is no sign that we are cut off.
@@ -322,13 +330,13 @@ fn judge(
     // If its machine answers, it isn't we who are cut off. But that passes, so it must not start the turns over.
     let may_be_reached = |(who, seat): &(&Incarnation, &Seat)| {
         is_heard(seat)
-            || !outages.is_congested
+            || !links.is_congested()
                 && now - seat.last_heard > settings.lease
                 && members.wardens.lingers(**who, seat)
     };
     let most_are_silent = 2 * open().filter(may_be_reached).count() < open().count();
     let in_touch =
-        !outages.is_congested && 2 * open().filter(|(_, seat)| is_heard(seat)).count() > open().count();
+        !links.is_congested() && 2 * open().filter(|(_, seat)| is_heard(seat)).count() > open().count();
     if is_anyone_missed && most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }
@@ -360,7 +368,10 @@ fn judge(
             || are_keys_needed && (is_among(&keys) || members.lock_servers.await_node(*who))
             // Only a guard tells the next leader that this kernel may lack a size whose writer has gone.
             || lingers && (is_overdue || members.notices.has_stand_ins());
-        let is_to_blame = outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
+        let is_excused =
+            silence(seat) <= settings.absence_timeout && links.excuse(*who, seat.last_sign(), now);
+        let is_to_blame =
+            !is_excused && outages.own_silence(seat.last_sign(), now) > with_slack(settings.lease);
         let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let may_come_back = silence(seat) <= settings.absence_timeout && seat.forfeit != Forfeit::Inherited;
         let why = if seat.died.is_none() && now <= roster.leases.end(*who, seat.last_heard, with_slack) {
@@ -416,10 +427,13 @@ fn judge(
                 continue;
             }
             LOCKS_NEEDED
-        } else if silence(seat) > settings.absence_timeout {
+        } else if silence(seat) > settings.absence_timeout
+            && !links.is_struggling(*who, seat.last_sign(), now)
+        {
             "it has been silent for too long"
         } else {
-            members.env.marks().add(Mark::OutageExcused, is_needed.into());
+            let mark = if is_excused { Mark::LossExcused } else { Mark::OutageExcused };
+            members.env.marks().add(mark, is_needed.into());
             continue;
         };
         seat.closing = true;
@@ -441,6 +455,15 @@ fn judge(
         roster.move_locks(None);
     }
     Verdict::Close(silent, in_touch)
+}
+
+/// Tells the journal what a successor must know of absent and lossy nodes. Apart from the watch, since it may have to wait for room.
+pub async fn keep_records(members: Arc<Members>) -> Result<()> {
+    loop {
+        members.record_absences().await;
+        members.record_lossy_links().await;
+        members.env.sleep(members.settings.heartbeat).await;
+    }
 }
 
 /// Asks connected nodes to take over the orphans of fenced ones.

@@ -16,6 +16,7 @@ use std::time::Duration;
 use shoal_env::Instant;
 use shoal_format::{Incarnation, Settings};
 
+use super::links::Links;
 use super::roster::Seat;
 
 pub struct Outages {
@@ -33,7 +34,6 @@ pub struct Outages {
     silent_majority: BTreeMap<Incarnation, Instant>,
     listening_since: Instant,
     grace_ends: Instant,
-    pub is_congested: bool,
 }
 
 impl Outages {
@@ -48,12 +48,17 @@ impl Outages {
             silent_majority: BTreeMap::new(),
             listening_since: now,
             grace_ends: now,
-            is_congested: false,
         }
     }
 
     /// Takes in one round of the leader's watch, which `began` with a sleep and has asked every disk.
-    pub fn observe(&mut self, began: Instant, seats: &BTreeMap<Incarnation, Seat>, now: Instant) {
+    pub fn observe(
+        &mut self,
+        began: Instant,
+        seats: &BTreeMap<Incarnation, Seat>,
+        links: &Links,
+        now: Instant,
+    ) {
         if now - began > self.longest_gap {
             self.listening_since = now;
             self.excuse(now - began, now);
@@ -72,17 +77,11 @@ impl Outages {
                 self.excuse_silence(before, back.last_heard);
             }
         }
-        let silent = seats.iter().filter(|(_, seat)| now - seat.last_heard > self.longest_gap);
+        // Lossy nodes fall silent and come back all the time, which must excuse no other.
+        let is_silent = |seat: &Seat| now - seat.last_heard > self.longest_gap;
+        let silent = seats.iter().filter(|(who, seat)| is_silent(seat) && !links.is_lossy(**who));
         if 2 * silent.clone().count() > seats.len() {
             self.silent_majority = silent.map(|(who, seat)| (*who, seat.last_heard)).collect();
-        }
-    }
-
-    /// While the leader's link is [congested](super::congestion), silence is nobody's fault.
-    pub fn note_congestion(&mut self, is_present: bool, now: Instant) {
-        self.is_congested = is_present;
-        if is_present {
-            self.excuse(Duration::ZERO, now);
         }
     }
 

@@ -178,7 +178,7 @@ impl Members {
         let WardenLine { who, ref mut reader, ref outbox, delivery } = *line;
         self.note_sign_of_life(who);
         let listed = Listed::new(&self.wardens, who, is_inherited);
-        let line = &listed.2;
+        let (line, _metered) = (&listed.2, self.meters.add(who, delivery.meter()));
         let (sweeping, mut is_sweeping) = tokio::sync::watch::channel(Duration::ZERO);
         let granting = async {
             while is_sweeping.changed().await.is_ok() {

@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 use shoal_disk::Volume;
-use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Stream};
+use shoal_env::{Delivery, Env, FrameReader, Meter, Outbox, Side, Stream};
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
@@ -75,10 +75,10 @@ pub async fn secure(
     leading: Arc<Duty<Members>>,
     stream: Stream,
 ) -> io::Result<impl Future<Output = ()>> {
-    let delivery = Delivery::of(&stream);
+    let (delivery, meter) = (Delivery::of(&stream), parts.env.meter(&stream));
     let stream = parts.env.secure(stream, Side::Server).await?;
     Ok(async move {
-        if let Err(error) = converse(&parts, leading, stream, delivery).await {
+        if let Err(error) = converse(&parts, leading, stream, delivery, meter).await {
             debug!(%error, "a connection has ended");
         }
     })
@@ -89,6 +89,7 @@ async fn converse(
     leading: Arc<Duty<Members>>,
     stream: Stream,
     delivery: Delivery,
+    meter: Meter,
 ) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
     let key = shoal_env::peer_key(&stream);
@@ -109,7 +110,7 @@ async fn converse(
         // An older node that lacks a store stops only its heartbeats.
         && outbox.protocol() >= 17
     {
-        reader.on_bytes(parts.members.clone().listen_to(who, delivery));
+        reader.on_bytes(parts.members.clone().listen_to(who, meter));
     }
     let peer = match (peer, parts.searches.clone()) {
         (Some(Peer::Searcher(who)), searches) => {

@@ -17,7 +17,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use shoal_env::{Listener, Stream};
+use shoal_env::{Listener, Meter, Packets, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{Blow, Machine, Process, World, nanos};
@@ -26,6 +26,9 @@ use super::{Blow, Machine, Process, World, nanos};
 const WINDOW: usize = 512 << 10;
 /// How often a connection is tried across a partition.
 const RETRY: Duration = Duration::from_millis(500);
+/// TCP's first timeout, and how many it waits before they double.
+const TIMEOUT: Duration = Duration::from_millis(200);
+const LINEAR_TIMEOUTS: u32 = 6;
 /// The longest that a connection stays half open.
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -36,6 +39,8 @@ pub struct Network {
     cuts: BTreeMap<(Machine, Machine), u64>,
     /// How much longer all that a machine sends takes to arrive.
     delays: BTreeMap<Machine, RangeInclusive<Duration>>,
+    /// The share of packets that is lost on each machine's link, either way.
+    losses: BTreeMap<Machine, f64>,
     /// The two directions of each connection.
     connections: Vec<[Weak<Pipe>; 2]>,
 }
@@ -53,6 +58,10 @@ struct Flow {
     pieces: VecDeque<(u64, Bytes)>,
     bytes: usize,
     jammed_until: u64,
+    /// Those of the pieces that have been read.
+    packets: Packets,
+    /// Losses that are repaired by then. Nothing that is written later arrives sooner.
+    repairs: VecDeque<(u64, u32)>,
     /// When the reader learns that no more is coming, and whether by an error.
     end: Option<(u64, bool)>,
     /// When the writer learns that nobody reads.
@@ -98,6 +107,25 @@ impl World {
         self.network.lock().delays.insert(machine, by);
     }
 
+    /// From now on a machine's link loses this share of its packets, each way. They are sent again as TCP would.
+    pub fn lose(&self, machine: Machine, share: f64) {
+        assert!((0.0..1.0).contains(&share), "a link that loses everything is cut");
+        tracing::info!("{machine} loses {share} of its packets");
+        self.network.lock().losses.insert(machine, share);
+    }
+
+    /// How often the next packet on a route is lost, and how long that holds it up.
+    fn draw_losses(&self, route: (Machine, Machine)) -> (u32, u64) {
+        let share = {
+            let losses = &self.network.lock().losses;
+            [route.0, route.1].iter().filter_map(|end| losses.get(end)).fold(0.0, |a, b| b.max(a))
+        };
+        let is_lost = || share > 0.0 && self.draw(|random| random.random_bool(share));
+        let count = std::iter::repeat_with(is_lost).take_while(|is_lost| *is_lost).count() as u32;
+        let timeouts = (0..count).map(|tries| nanos(TIMEOUT) << tries.saturating_sub(LINEAR_TIMEOUTS).min(9));
+        (count, timeouts.sum())
+    }
+
     /// Holds up one direction of one of a machine's connections, so that newer ones overtake it.
     pub fn jam(&self, machine: Machine, time: Duration) {
         let pipes = self.connections_of(machine).concat();
@@ -140,8 +168,9 @@ impl World {
         }
     }
 
-    /// Ends all cuts and jams.
+    /// Ends all cuts, losses and jams.
     pub fn heal(&self) {
+        self.network.lock().losses.clear();
         self.network.lock().cuts.clear();
         for pipe in self.connections().concat() {
             pipe.flow.lock().jammed_until = 0;
@@ -178,6 +207,10 @@ pub async fn connect(process: &Arc<Process>, address: &str) -> io::Result<Stream
             world.sleep(RETRY).await;
             continue;
         }
+        if world.draw_losses((from, to)).0 + world.draw_losses((to, from)).0 > 0 {
+            world.sleep(RETRY / 2).await;
+            continue;
+        }
         let [there, back] = [(from, to), (to, from)].map(|route| {
             Arc::new(Pipe {
                 route,
@@ -194,6 +227,25 @@ pub async fn connect(process: &Arc<Process>, address: &str) -> io::Result<Stream
         backlog.unbounded_send(Box::new(far)).map_err(|_| ErrorKind::ConnectionRefused)?;
         return Ok(Box::new(near));
     }
+}
+
+pub fn meter(stream: &Stream) -> Meter {
+    let end = (&**stream as &dyn std::any::Any).downcast_ref::<End>();
+    let Some((world, pipe)) = end.map(|end| (end.process.world.clone(), Arc::downgrade(&end.outgoing)))
+    else {
+        return Box::new(|| None);
+    };
+    Box::new(move || {
+        let pipe = pipe.upgrade()?;
+        let (flow, now) = (&mut *pipe.flow.lock(), world.now());
+        if now < world.cut_until(pipe.route) || flow.end.is_some() || flow.refused_from.is_some() {
+            return None;
+        }
+        while let Some((_, lost)) = flow.repairs.pop_front_if(|(time, _)| *time <= now) {
+            flow.packets.sent += lost;
+        }
+        Some(flow.packets)
+    })
 }
 
 pub fn listen(process: &Process, address: &str) -> Box<dyn Listener> {
@@ -249,7 +301,10 @@ impl AsyncRead for End {
             && let Some((_, piece)) = flow.pieces.front_mut().filter(|(arrival, _)| *arrival <= now)
         {
             buffer.put_slice(&piece.split_to(piece.len().min(buffer.remaining())));
-            flow.pieces.pop_front_if(|(_, piece)| piece.is_empty());
+            if flow.pieces.pop_front_if(|(_, piece)| piece.is_empty()).is_some() {
+                (flow.packets.sent, flow.packets.delivered) =
+                    (flow.packets.sent + 1, flow.packets.delivered + 1);
+            }
         }
         if buffer.remaining() < before {
             if flow.bytes >= WINDOW {
@@ -296,7 +351,14 @@ impl AsyncWrite for End {
         if flow.end.is_none() && len > 0 {
             let delay = world.network.lock().delays.get(&pipe.route.0).cloned();
             let delay = delay.map_or(0, |by| nanos(world.draw(|random| random.random_range(by))));
-            let arrival = world.arrival() + delay;
+            let mut arrival = world.arrival() + delay;
+            // What is written during a stall goes in the packet that ends it.
+            if let Some((repaired, _)) = flow.repairs.back().filter(|(time, _)| *time > arrival) {
+                arrival = *repaired;
+            } else if let (lost @ 1.., stall) = world.draw_losses(pipe.route) {
+                arrival += stall;
+                flow.repairs.push_back((arrival, lost));
+            }
             flow.pieces.push_back((arrival, piece.into()));
             flow.bytes += len;
             world.wake_at(arrival, pipe.clone().into());

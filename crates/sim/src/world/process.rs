@@ -261,6 +261,10 @@ impl Host for Process {
         net::connect(&self.arc(), address).await
     }
 
+    fn meter(&self, stream: &Stream) -> shoal_env::Meter {
+        net::meter(stream)
+    }
+
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         Ok(net::listen(&self.arc(), address))
     }

@@ -30,6 +30,7 @@ mod keys;
 mod leases;
 mod listings;
 mod locks;
+mod losses;
 mod old_files;
 mod order;
 mod outages;
