@@ -1,6 +1,7 @@
 //! `add-disk` and `evict`: changes to a running cluster. Each returns when its change is durable, and is
 //! safe to run again.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::ToSocketAddrs;
 use std::time::Duration;
@@ -78,23 +79,25 @@ impl Evict {
         let (config, wanted) = (self.cluster.config()?, self.member);
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
-            let mut members = shoal_cluster::status(&env, &devices, &config.settings).await?.members;
-            members.retain(|member| {
-                member.incarnation.to_string() == wanted
-                    || member.name == wanted && member.standing != Standing::Fenced
+            let status = shoal_cluster::status(&env, &devices, &config.settings).await?;
+            let members =
+                status.members.iter().map(|it| (it.incarnation, &it.name, it.standing != Standing::Fenced));
+            let absent = status.absent.0.iter().map(|it| (it.incarnation, &it.name, true));
+            let meant = members.chain(absent).filter_map(|(number, name, goes_by_name)| {
+                (number.to_string() == wanted || *name == wanted && goes_by_name).then_some((number, name))
             });
-            let member = match &members[..] {
+            let (incarnation, name) = match Vec::from_iter(BTreeMap::from_iter(meant))[..] {
                 [] => bail!("no member is called {wanted}; `shoal status` lists them"),
                 [member] => member,
-                several => {
-                    let all: Vec<_> = several.iter().map(|member| member.incarnation.to_string()).collect();
+                ref several => {
+                    let all: Vec<_> = several.iter().map(|(number, _)| number.to_string()).collect();
                     bail!("incarnations {} are all called {wanted}; give one of those", all.join(", "))
                 }
             };
             let waiting = Bar::spinner("Waiting for its lease to end");
-            shoal_node::order(&env, &devices, Order::Evict(member.incarnation), PATIENCE).await?;
+            shoal_node::order(&env, &devices, Order::Evict(incarnation), PATIENCE).await?;
             drop(waiting);
-            print(&format!("{} (incarnation {}) is fenced\n", member.name, member.incarnation))
+            print(&format!("{name} (incarnation {incarnation}) is fenced\n"))
         })
     }
 }

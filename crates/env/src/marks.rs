@@ -43,6 +43,8 @@ pub enum Mark {
     OutageExcused,
     /// A silent node's locks were needed, and it kept them because its link loses packets.
     LossExcused,
+    /// The files that a fenced node had open are no longer kept for it, since it is back or has ended.
+    OpenFilesReleased,
     /// A leader has outlasted the longer leases of its predecessors.
     LeaseShortened,
     JournalBatch,

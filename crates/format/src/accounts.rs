@@ -207,6 +207,7 @@ impl Accounts {
             | Record::FeatureOn { .. }
             | Record::Keys(_)
             | Record::Generation(_)
+            | Record::OpenFiles { .. }
             | Record::Upgraded(_)
             | Record::Totals(_)
             | Record::Removal(_)

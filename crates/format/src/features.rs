@@ -42,6 +42,8 @@ pub const FORFEITS: &str = "forfeits";
 pub const KERNEL_FILES: &str = "kernel_files";
 /// The leader lists the nodes whose links lose packets.
 pub const LOSSY_LINKS: &str = "lossy_links";
+/// Nodes list [the files that they have open](crate::open_files).
+pub const OPEN_FILES: &str = "open_files";
 /// Merges may give pages [parity](crate::parity).
 pub const PARITY: &str = "parity";
 /// The volume has had a [repair](crate::repair). Each turns it on again, and its state counts those.
@@ -60,6 +62,7 @@ const KNOWN: &[&str] = &[
     KERNEL_FILES,
     KEYS,
     LOSSY_LINKS,
+    OPEN_FILES,
     PARITY,
     RELEASE,
     REMOVALS,
@@ -114,9 +117,20 @@ impl Features {
     pub fn of_new_volume() -> Self {
         let totals = Totals { are_exact: true, ..Totals::default() };
         Self(
-            [COLD, FORFEITS, GENERATIONS, KERNEL_FILES, LOSSY_LINKS, PARITY, RESERVE, SCRUB, SHORT_ITEMS, TOTALS]
-                .map(|name| (name.into(), Bytes::new()))
-                .into(),
+            [
+                COLD,
+                FORFEITS, GENERATIONS,
+                KERNEL_FILES,
+                LOSSY_LINKS,
+                OPEN_FILES,
+                PARITY,
+                RESERVE,
+                SCRUB,
+                SHORT_ITEMS,
+                TOTALS,
+            ]
+            .map(|name| (name.into(), Bytes::new()))
+            .into(),
             totals,
         )
     }

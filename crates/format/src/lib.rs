@@ -32,6 +32,7 @@ pub mod lock;
 pub mod machine_keys;
 pub mod nbd;
 pub mod note;
+pub mod open_files;
 pub mod outlines;
 pub mod page;
 pub mod parity;

@@ -175,6 +175,10 @@ pub enum Record {
         who: Incarnation,
         is_lossy: bool,
     },
+    OpenFiles {
+        who: Incarnation,
+        step: crate::open_files::Step,
+    },
 }
 
 /// Keeps the number of a kind of record that is no longer written. There is no such value.

@@ -160,6 +160,9 @@ impl State {
         if let Record::DiskListed(ListedDisk { label, .. }) = record {
             require!(label.is_sane(), "disk {} has a label that can't be", label.index);
         }
+        if let Record::OpenFiles { who, step } = record {
+            return self.take_open_files_step(*who, step).map(|()| ExtentSet::default());
+        }
         if let Record::Removal(step) = record {
             return self.take_removal_step(step).map(|()| ExtentSet::default());
         }
@@ -221,6 +224,14 @@ impl State {
         match *record {
             Record::LinkLossy { who, is_lossy } => self.note_link(who, is_lossy),
             Record::Closed { who, .. } | Record::Away { who, .. } => self.note_link(who, false),
+            _ => {}
+        }
+        match *record {
+            Record::Closed { who, .. } | Record::Evicted { who } => self.set_opener(who, None),
+            Record::Away { who, .. } => {
+                let is_evicted = self.accounts.evicted.contains(&who);
+                self.set_opener(who, self.opener(who).filter(|it| !it.list.files.is_empty() && !is_evicted))
+            }
             _ => {}
         }
         let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;

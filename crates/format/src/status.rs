@@ -74,6 +74,17 @@ pub struct Status {
     /// How often each notable thing has happened in this process.
     pub marks: BTreeMap<String, u64>,
     pub lineage: crate::release::Since<17, Lineage>,
+    /// Nodes that were fenced while silent. No file that one had open is freed until it is back, mounts again or is evicted.
+    pub absent: crate::release::Since<18, Vec<AbsentNode>>,
+    /// The files that have no name, and are kept because such a node or a live one has them open; and their sizes.
+    pub nameless_files: crate::release::Since<18, u64>,
+    pub nameless_bytes: crate::release::Since<18, u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbsentNode {
+    pub name: String,
+    pub incarnation: Incarnation,
 }
 
 /// What has befallen the volume as a whole. A backup goes by it.

@@ -275,6 +275,12 @@ impl Totals {
         })
     }
 
+    /// The files that have no name, and whose deletion hasn't begun.
+    pub fn nameless(&self) -> Amount {
+        let is_nameless = |line: &Line| matches!(line, Line::Held { naming: Naming::Nameless, .. });
+        self.sums.iter().filter(|(line, _)| is_nameless(line)).map(|(_, amount)| amount).sum()
+    }
+
     /// What `find` would count from `dir`, if the totals tell.
     pub fn beneath(&self, dir: Ino) -> Option<ByUser> {
         let tops = self.tops();

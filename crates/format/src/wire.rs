@@ -265,6 +265,8 @@ pub enum ToServer {
     },
     /// To the leader, since protocol 17: all the files that run as programs on the node, or are about to.
     Running(Vec<Ino>),
+    /// To the leader, since protocol 18: the node ends this connection itself, and its process goes on.
+    HangingUp,
 }
 
 /// A path, from the directory `from`.
@@ -592,6 +594,8 @@ pub enum Call {
     SpansToMove,
     /// [`Reply::Done`] once it is durable.
     KernelFiles(std::sync::Arc<crate::kernel_files::KernelFiles>),
+    /// [`Reply::Done`] once it is durable.
+    OpenFiles(crate::open_files::OpenFiles),
 }
 
 /// What a silent node may lose for another's sake. That one's programs must be waiting for it, and it must reach every store.
@@ -838,6 +842,8 @@ pub struct News {
     pub unbacked_bytes: release::Since<17, u64>,
     /// The volume has the feature for [`Call::KernelFiles`].
     pub wants_kernel_files: release::Since<17, bool>,
+    /// Likewise for [`Call::OpenFiles`].
+    pub wants_open_files: release::Since<18, bool>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -125,6 +125,7 @@ pub struct State {
     pub programs: Programs,
     pub promises: Promises,
     pub listing: crate::kernel_cache::journalled::Listing,
+    pub open_list: crate::maintenance::open_files::OpenList,
     pub loans: crate::kernel_cache::attr_timeouts::Loans,
     /// Rises whenever a directory may have got a new parent (`ops/ancestors.rs`).
     pub moves: u64,
@@ -201,6 +202,7 @@ impl Core {
                 programs: Programs::default(),
                 promises: Promises::default(),
                 listing: Default::default(),
+                open_list: Default::default(),
                 loans: Default::default(),
                 moves: 0,
                 notices: Notices::default(),

@@ -151,6 +151,9 @@ impl Backlog {
             wants_kernel_files: shoal_format::release::Since(
                 published.state.features.has(shoal_format::features::KERNEL_FILES),
             ),
+            wants_open_files: shoal_format::release::Since(
+                published.state.features.has(shoal_format::features::OPEN_FILES),
+            ),
             written: self.first_disk.written(),
             is_any_away: !published.state.away.is_empty() || !published.state.forfeiting().is_empty(),
             is_read_only: budget.sizes.is_read_only,

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use shoal_disk::{Traffic, Volume};
 use shoal_env::{Env, Instant};
+use shoal_format::release::Since;
 use shoal_format::spread::Round;
-use shoal_format::status::{Lineage, MemberStatus, Status, Tier, Wait, Wanted};
+use shoal_format::status::{AbsentNode, Lineage, MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
 use siphasher::sip::SipHasher;
 
@@ -83,7 +84,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
                 silent_s: seat.map_or(0.0, |seat| (now - seat.last_heard).as_secs_f64()),
                 served: seat.and_then(|seat| seat.served),
                 has_unsafe_sendfile: seat.is_some_and(|seat| seat.has_unsafe_sendfile),
-                is_lossy: shoal_format::release::Since(links.is_lossy(*who)),
+                is_lossy: Since(links.is_lossy(*who)),
                 commits: member.counter,
                 committed: published.tally.by_member.get(who).copied().unwrap_or_default(),
             }
@@ -102,15 +103,20 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tier.unmoved += file.unmoved.count.max(0) as u64;
     }
     let snapshots = published.state.snapshots();
+    let absent = published.state.absent().into_iter().filter(|(_, opener)| !opener.has_ended);
+    let nameless = published.state.features.totals().map(|totals| totals.nameless()).unwrap_or_default();
     Status {
         leader: reporter.address.clone(),
         term: reporter.term,
         led_s: (now - reporter.events.began).as_secs_f64(),
         recovering: locks.is_recovering || lock_servers.iter().any(|server| server.recovering),
         members: members.collect(),
+        absent: Since(absent.map(|(incarnation, it)| AbsentNode { name: it.name, incarnation }).collect()),
+        nameless_files: Since(nameless.files.try_into().unwrap_or(0)),
+        nameless_bytes: Since(nameless.bytes.max(0).try_into().unwrap_or(u64::MAX)),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
-        lineage: shoal_format::release::Since(Lineage {
+        lineage: Since(Lineage {
             copy: reporter.prompt_volume.arbiter().copy().map(|copy| copy.id),
             repairs: published.state.features.repairs(),
             lead: reporter.lead,

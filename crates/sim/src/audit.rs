@@ -63,7 +63,9 @@ impl Cluster {
     pub async fn audit(self: &Arc<Self>) {
         let is_alone =
             |status: &Status| status.members.iter().all(|member| member.standing == Standing::Fenced);
-        self.until("rid of the dead", is_alone).await;
+        for absent in self.until("rid of the dead", is_alone).await.absent.0 {
+            self.order(shoal_format::wire::Order::Evict(absent.incarnation)).await.expect("it was a member");
+        }
         assert!(self.judge.model.lock().is_settled());
         let auditor = self.promptly("joining", self.join(AUDITOR)).await.expect("nothing kills it");
         self.promptly("reading back", auditor.read_everything()).await.expect("nothing fences it");

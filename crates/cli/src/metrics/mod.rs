@@ -134,6 +134,12 @@ fn leader(page: &mut Page, status: &Status) {
     page.gauge("shoal_volume_free_bytes", "What is left of it", status.free_bytes);
     page.gauge("shoal_volume_snapshots", "The volume's snapshots", status.snapshots);
     page.gauge("shoal_volume_snapshot_bytes", "The space that only snapshots use", status.snapshot_bytes);
+    page.gauge(
+        "shoal_volume_nameless_bytes",
+        "The sizes of deleted files that are still open",
+        status.nameless_bytes.0,
+    );
+    page.gauge("shoal_absent_nodes", "Fenced nodes whose open files are kept", status.absent.0.len() as u64);
 
     page.gauge(
         "shoal_backlog_pressure",

@@ -92,6 +92,9 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     writeln!(text, "Leader   {}", words::leader(status))?;
     writeln!(text, "Members  {}", words::members(status))?;
     writeln!(text, "Volume   {}", words::volume(status))?;
+    if let Some(absent) = words::absent(status, if all { usize::MAX } else { MEMBERS }) {
+        writeln!(text, "Absent   {absent}")?;
+    }
     if let Some(removal) = &status.removal {
         writeln!(text, "Disks    {}", crate::disks::describe_removal(removal))?;
     }

@@ -106,6 +106,19 @@ pub fn volume(status: &Status) -> String {
     )
 }
 
+/// It names `most` of them.
+pub fn absent(status: &Status, most: usize) -> Option<String> {
+    let all = Some(&status.absent.0).filter(|all| !all.is_empty())?;
+    let mut names =
+        Vec::from_iter(all.iter().take(most).map(|it| format!("{} ({})", name(&it.name), it.incarnation)));
+    names.extend((all.len() > most).then(|| format!("{} more", all.len() - most)));
+    let (files, held) = (count(status.nameless_files.0 as f64), bytes(status.nameless_bytes.0));
+    Some(format!(
+        "{}: open files are kept until each is back, mounts again or is evicted; {files} deleted files hold {held}",
+        names.join(", ")
+    ))
+}
+
 pub fn scrub(status: &Status) -> String {
     let Some(scrub) = &status.scrub else { return "off until `shoal upgrade`".into() };
     let last = scrub

@@ -292,6 +292,7 @@ async fn commit(core: &Arc<Core>, frozen: Frozen) -> Result<()> {
             state.keep_log_space_on_two_disks(2 * space.bytes());
         }
         state.beat_along();
+        state.list_open_orphans();
         Ok(state.link.call(Call::Commit(commit, volume.progress(), directories, sizes), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {

@@ -88,12 +88,8 @@ impl Drop for Listed<'_> {
     }
 }
 
-/// Joins the nearest of too many ranges.
 fn bounded(all: &RangeSet<Ino>) -> Vec<Range<Ino>> {
-    let mut gaps = Vec::from_iter(all.iter().zip(all.iter().skip(1)).map(|(a, b)| a.end..b.start));
-    gaps.sort_by_key(|gap| gap.end.0 - gap.start.0);
-    gaps.truncate(all.len().saturating_sub(KernelFiles::MAX_RANGES));
-    RangeSet::from_iter(all.iter().cloned().chain(gaps)).into_iter().collect()
+    shoal_format::open_files::bounded(all, KernelFiles::MAX_RANGES)
 }
 
 impl State {

@@ -7,8 +7,8 @@
 //! Each node that has a file open holds its `Open` key shared, and doesn't give it up until the last
 //! close. Taking that key exclusively is thus how we wait for a file to be closed everywhere.
 //!
-//! After a fence no file that we may have open is freed until we have locked them anew, or count as absent. Beyond that,
-//! one with no name may be freed while it is open here. Then every call on it fails, and so must a sync of it.
+//! After a fence no file that we may have open is freed until we have locked them anew. After `absence_timeout` that holds only
+//! for those that are listed (`open_files`). If another is freed while it is open here, every call on it fails, and so must a sync of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -78,6 +78,10 @@ impl Orphans {
         self.kept.is_empty()
     }
 
+    pub fn has(&self, ino: Ino) -> bool {
+        self.kept.contains_key(&ino)
+    }
+
     /// The last incarnation's orphans are for a sweeper to find.
     pub fn start_anew(&mut self, fenced: Option<Incarnation>, open: BTreeSet<Ino>) {
         let (kept, jobs) = (BTreeMap::new(), [Job::Reopen].into());
@@ -108,6 +112,7 @@ impl Orphans {
 impl State {
     pub fn keep_orphan(&mut self, ino: Ino) {
         self.orphans.kept.entry(ino).or_default();
+        self.note_open_orphan(ino);
         self.look_at_orphan(ino);
     }
 

@@ -149,6 +149,7 @@ impl State {
                 self.opens.remove(&ino);
                 self.promises.withdraw(ino);
                 self.listing.closed(ino);
+                self.open_list.closed(ino);
                 self.sizes.closed(ino);
                 self.tails.closed(ino);
                 self.own_kernel.closed(ino);
@@ -162,6 +163,9 @@ impl State {
 
     pub fn count_open(&mut self, ino: Ino) {
         *self.opens.entry(ino).or_default() += 1;
+        if self.orphans.has(ino) {
+            self.note_open_orphan(ino);
+        }
     }
 }
 

@@ -98,6 +98,14 @@ impl Link {
         }
     }
 
+    /// Or the leader would take the end of this connection for that of our process.
+    pub fn say_we_hang_up(&self) {
+        if let Some(outbox) = self.outbox.as_ref().filter(|outbox| outbox.protocol() >= 18) {
+            outbox.queue(&ToServer::HangingUp);
+            outbox.write_here();
+        }
+    }
+
     pub fn disconnect(&mut self) {
         (self.outbox, self.must_end) = (None, false);
         self.lock_servers.end();
@@ -272,6 +280,7 @@ impl State {
         self.tell_of_return();
         self.tell_of_programs();
         self.note_absences();
+        self.look_at_open_files();
         self.help_to_upgrade();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);

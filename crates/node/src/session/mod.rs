@@ -200,7 +200,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
     // Joining writes to the journal.
     let patience =
         core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
-    let Greeted { greeting, address, mut reader, outbox, writing } =
+    let Greeted { greeting, address, mut reader, outbox, mut writing } =
         greet(env, volume, patience, purpose).await.map_err(|error| match error {
             // A server of another release may give way again, and we may have changes that aren't synced.
             Error::Refused(why) if core.with(|state| state.life.is_some()) => Error::NoLeader(why),
@@ -247,19 +247,20 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
             });
         }
     };
-    let broken = tokio::select! {
+    let ended = tokio::select! {
         biased;
-        read = reading => read,
-        written = writing => written,
-        given_up = give_up(core, term) => return given_up,
-        unheard = until_unheard(core) => return unheard,
-        () = until_cut_from_a_disk(core) => return Ok(()),
-        () = core.signals.link_must_end.when(|| core.state.lock().link.must_end) => return Ok(()),
+        read = reading => read.map_err(no_leader),
+        written = &mut writing => written.map_err(no_leader),
+        given_up = give_up(core, term) => given_up,
+        unheard = until_unheard(core) => unheard,
+        () = until_cut_from_a_disk(core) => Ok(()),
+        () = core.signals.link_must_end.when(|| core.state.lock().link.must_end) => Ok(()),
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = crate::maintenance::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},
     };
-    broken.map_err(no_leader)
+    core.with(|state| state.link.say_we_hang_up());
+    ended
 }
 
 /// False if we were fenced before we could even open the disks.
@@ -284,6 +285,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
         state.hear(news);
         state.drop_snapshot_list();
         drop(state.heartbeat());
+        state.list_open_files_again();
         state.signals.orphans_wanted.raise();
         if !state.has_lease(core.env.now()) {
             state.look_at_all_again();

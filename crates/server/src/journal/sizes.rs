@@ -186,6 +186,7 @@ impl Scales {
             + features.state_bytes(shoal_format::features::GENERATIONS)
             + features.state_bytes(shoal_format::features::KERNEL_FILES)
             + features.state_bytes(shoal_format::features::LOSSY_LINKS)
+            + features.state_bytes(shoal_format::features::OPEN_FILES)
             + WARDEN_BYTES * wardens.len() as u64;
         let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);
         Sizes {

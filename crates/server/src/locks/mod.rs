@@ -140,6 +140,7 @@ impl Locks {
             .away
             .iter()
             .for_each(|(who, away)| table.keep_open_files(*who, None, away.end));
+        table.keep_for_absent(&published.read().state);
         let state = Mutex::new(State {
             table,
             file_locks: FileLocks::new(recovering),
@@ -258,8 +259,7 @@ impl Locks {
             state.table.tick(now);
             state.tallies.retain(|dir| state.table.is_busy(dir));
             state.tallies.watches.tidy(|holder, dir| state.table.has_jointly(holder, dir), now);
-            let away = &self.published.read().state.away;
-            state.table.retain_away(|who| away.contains_key(who));
+            state.table.keep_for_absent(&self.published.read().state);
         });
     }
 

@@ -206,6 +206,6 @@ impl Members {
 
     async fn send_away(&self, who: Incarnation) {
         // Refused only if it is closed already.
-        let _ = self.journal.append(Record::Away { who, left: self.settings.absence_timeout }).await;
+        let _ = self.close_for(who, self.settings.absence_timeout).await;
     }
 }

@@ -191,7 +191,11 @@ impl Members {
     async fn close(&self, accused: Accused, record: Record) {
         let is_news = !self.published.read().state.forfeiting().contains_key(&accused.who);
         // Refused only if it has just left by itself.
-        if self.journal.append(record).await.is_ok() && is_news {
+        let closed = match record {
+            Record::Away { who, left } => self.close_for(who, left).await,
+            record => self.journal.append(record).await,
+        };
+        if closed.is_ok() && is_news {
             self.events.note_fence(accused);
         }
     }

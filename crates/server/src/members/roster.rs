@@ -49,6 +49,8 @@ pub struct Seat {
     pub closing: bool,
     /// When its warden reported that.
     pub died: Option<Instant>,
+    /// It has said that it ends `holder`'s connection itself.
+    pub has_hung_up: bool,
     pub(super) forfeit: Forfeit,
     /// Its list, if `holder` is a [stand-in](super::stand_ins), and who guards those files.
     pub(super) stood_in_with: Option<Arc<KernelFiles>>,
@@ -78,6 +80,7 @@ impl Seat {
             undeclared: false,
             closing: false,
             died: None,
+            has_hung_up: false,
             takings: 0,
             forfeit: Forfeit::No,
             stood_in_with: None,

@@ -81,6 +81,10 @@ impl Session<'_> {
             Call::KernelFiles(list) => {
                 parts.journal.append(Record::KernelFiles { who: self.who, list }).await.map(|()| Reply::Done)
             }
+            Call::OpenFiles(list) => {
+                let step = shoal_format::open_files::Step::Listed(list);
+                parts.journal.append(Record::OpenFiles { who: self.who, step }).await.map(|()| Reply::Done)
+            }
             Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
             Call::ManageSnapshots(request) => {
                 Ok(self.unless_late(|| parts.snapshotter.answer(request.clone())).await)

@@ -183,6 +183,7 @@ async fn fenced(parts: &Parts, who: Incarnation) -> io::Result<Greeting> {
     };
     // A deposed leader wouldn't know the members that joined after its time.
     parts.heartbeat.confirm().await;
+    parts.members.note_told_of_fence(who);
     Ok(Greeting::Fenced { counter })
 }
 
@@ -202,6 +203,7 @@ async fn has_our_disks(parts: &Parts, hello: &Hello) -> bool {
 
 async fn join(parts: &Parts, mut name: String, token: u64) -> io::Result<Incarnation> {
     name.truncate(name.floor_char_boundary(64));
+    parts.members.note_newcomer(&name).await;
     if parts.journal.append(Record::NodeJoined { name: name.clone(), token }).await.is_err() {
         // An earlier attempt's record, which may still be in the queue.
         parts.journal.durable(parts.journal.ahead(|_| ()).1).await;
@@ -291,6 +293,7 @@ async fn welcome(
         // It has given up whatever was asked of it, and has declared the rest.
         let guard = roster.seats.get(&who).and_then(|seat| seat.guard);
         let earlier = roster.connect(who, holder, attempt, outbox.clone(), parts.env.now());
+        parts.members.note_welcome(who);
         let (term, lease) = (parts.term, parts.settings.lease);
         outbox.send(&Greeting::Welcome(Welcome {
             who,

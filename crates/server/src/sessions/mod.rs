@@ -126,6 +126,9 @@ async fn converse(
         }
         (peer, _) => peer,
     };
+    let node = if let Some(Peer::Node(who, holder, _)) = peer { Some((who, holder)) } else { None };
+    // An older node doesn't say when it hangs up.
+    let node = node.filter(|_| outbox.protocol() >= 18);
     let reading = async move {
         match peer {
             Some(Peer::Node(who, holder, lock_map)) => {
@@ -143,7 +146,9 @@ async fn converse(
         }
     };
     // Once reading is done, writing ends by itself when the last words are sent.
-    futures::try_join!(reading, writing).map(drop)
+    futures::try_join!(reading, writing).map(drop).inspect_err(|why| {
+        node.inspect(|(who, holder)| parts.members.note_broken_connection(*who, *holder, why));
+    })
 }
 
 /// What a message leaves to be done.
@@ -258,6 +263,10 @@ impl Session<'_> {
             ToServer::Running(programs) => {
                 self.with_roster(|_| self.parts.members.note_running(self.who, programs))?
             }
+            ToServer::HangingUp => self.parts.members.with_roster(|roster| {
+                let seat = roster.seats.get_mut(&self.who).filter(|seat| seat.holder == Some(holder));
+                seat.into_iter().for_each(|seat| seat.has_hung_up = true);
+            }),
             ToServer::Returned { was, is_done } => {
                 self.with_roster(|_| ())?;
                 self.parts.members.note_return(&was, is_done)

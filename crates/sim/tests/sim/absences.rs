@@ -198,3 +198,97 @@ fn it_does_not_wait_for_ever_while_one_node_dies_after_another() {
         futures::join!(dying, refusing);
     });
 }
+
+/// Opens a file that it unlinks itself at the last moment, and one that `other` unlinks. Then its machine falls silent.
+async fn vanish_with_two_files(cluster: &Cluster, node: &Client, other: &Client, blow: Blow) -> [Ino; 2] {
+    let files = [tagged_file(node, "theirs").await, tagged_file(node, "own!!!").await];
+    tagged_file(node, "closed").await;
+    node.call(Op::Open(files[0])).await.unwrap();
+    cluster.world.sleep(3 * SECOND).await;
+    node.call(Op::Open(files[1])).await.unwrap();
+    unlink(node, "own!!!").await;
+    node.sync().await.unwrap();
+    sever(cluster, node.process.machine, cluster.servers());
+    node.process.strike(blow);
+    unlink(other, "theirs").await;
+    unlink(other, "closed").await;
+    files
+}
+
+/// Waits for several times `absence_timeout`. Just the two open files must be left.
+async fn stay_absent(cluster: &Arc<Cluster>, failovers: u32) -> shoal_format::Incarnation {
+    for turn in 0..4 {
+        if turn < failovers {
+            restart(cluster, cluster.leader().await.machine);
+        }
+        cluster.world.sleep(40 * SECOND).await;
+    }
+    let status = cluster.status().await.unwrap();
+    assert_eq!((status.inodes, status.nameless_files.0, status.nameless_bytes.0), (3, 2, 12));
+    let [absent] = &status.absent.0[..] else { panic!("{:?} are absent", status.absent) };
+    assert_eq!(absent.name, Machine::Node(0).to_string());
+    absent.incarnation
+}
+
+async fn all_is_freed_within(cluster: &Cluster, time: Duration) {
+    cluster.world.sleep(time).await;
+    let status = cluster.status().await.unwrap();
+    assert_eq!((status.inodes, status.nameless_bytes.0, status.absent.0.len()), (1, 0, 0));
+}
+
+#[test]
+fn a_silent_machines_nameless_files_are_kept_until_it_is_back() {
+    for (failovers, leader_locks_per_s) in [(0, Settings::NEVER), (3, Settings::NEVER), (3, 0)] {
+        let mut shape = Shape { servers: 3, ..shape() };
+        shape.settings.leader_locks_per_s = leader_locks_per_s;
+        play(0..3, shape, async |cluster, [sleeper, other]| {
+            let files = vanish_with_two_files(cluster, &sleeper, &other, Blow::Pause(LONG)).await;
+            stay_absent(cluster, failovers).await;
+            cluster.world.heal();
+            sleeper.process.relieve();
+            cluster.world.sleep(40 * SECOND).await;
+            for (ino, contents) in files.into_iter().zip(["theirs", "own!!!"]) {
+                let read = sleeper.call(Op::Read { ino, offset: 0, len: 100 }).await;
+                assert_eq!(read, Ok(Answer::Bytes(contents.into())));
+                sleeper.close(ino);
+            }
+            all_is_freed_within(cluster, 5 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn they_are_freed_once_it_has_mounted_again_or_is_evicted() {
+    for is_evicted in [false, true] {
+        play(0..3, shape(), async |cluster, [dead, other]| {
+            vanish_with_two_files(cluster, &dead, &other, Blow::PowerLoss).await;
+            let who = stay_absent(cluster, 1).await;
+            cluster.world.heal();
+            let _stranger = cluster.join(2).await.unwrap();
+            stay_absent(cluster, 0).await;
+            let _again = match is_evicted {
+                true => cluster.order(shoal_format::wire::Order::Evict(who)).await.map(|()| None).unwrap(),
+                false => cluster.join(0).await,
+            };
+            all_is_freed_within(cluster, 12 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn nothing_is_kept_for_good_for_a_program_that_was_killed() {
+    for leader_dies in [false, true] {
+        play(0..3, shape(), async |cluster, [killed, _other]| {
+            let ino = tagged_file(&killed, "file").await;
+            killed.call(Op::Open(ino)).await.unwrap();
+            unlink(&killed, "file").await;
+            killed.sync().await.unwrap();
+            killed.process.strike(Blow::Kill);
+            cluster.world.sleep(SECOND).await;
+            if leader_dies {
+                restart(cluster, cluster.leader().await.machine);
+            }
+            all_is_freed_within(cluster, 40 * SECOND).await;
+        });
+    }
+}

@@ -3,11 +3,13 @@
 //! A file with no name is freed by whoever holds its `Open` key exclusively. A node opens files under locks that it
 //! already has, and tells nobody. So all that is known is that its open files are among those whose keys it held, and
 //! none of those keys is granted exclusively. A table that never heard what it held keeps every file that there was.
+//! Once the node has been away for `absence_timeout`, only [the files that it has listed](shoal_format::open_files) are kept.
 
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
 use shoal_format::key::range;
+use shoal_format::state::State;
 use shoal_format::{Incarnation, Ino, Key, KeyRange};
 
 use super::{Holder, Table};
@@ -19,6 +21,8 @@ struct Kept {
     /// No file had this number, or a later one, when the node was closed.
     end: Ino,
     held: Held,
+    /// It is no longer away, and `held` is its own list.
+    is_listed: bool,
 }
 
 enum Held {
@@ -85,12 +89,23 @@ impl Table {
     /// For a fenced node, before `holder` departs. That must have all its locks, or be `None`.
     pub fn keep_open_files(&mut self, who: Incarnation, holder: Option<Holder>, end: Ino) {
         let held = holder.map_or(Held::Unknown, |holder| Held::SoFar(holder, RangeSet::new()));
-        self.away.0.insert(who, Kept { end, held });
+        self.away.0.insert(who, Kept { end, held, is_listed: false });
     }
 
-    /// Lets go of the files of all nodes but those that are still away.
-    pub fn retain_away(&mut self, is_away: impl Fn(&Incarnation) -> bool) {
-        if self.away.0.extract_if(.., |who, _| !is_away(who)).count() > 0 {
+    /// Lets go of the files of all nodes but those that are still away, and those that absent ones have listed.
+    pub fn keep_for_absent(&mut self, state: &State) {
+        let (mut absent, mut has_let_go) = (state.absent(), false);
+        absent.retain(|who, _| !state.away.contains_key(who));
+        self.away.0.retain(|who, kept| {
+            let stays = state.away.contains_key(who) || kept.is_listed && absent.remove(who).is_some();
+            has_let_go |= !stays;
+            stays
+        });
+        for (who, opener) in absent {
+            let held = Held::Known(opener.list.files.into_iter().collect());
+            self.away.0.insert(who, Kept { end: Ino(0), held, is_listed: true });
+        }
+        if has_let_go {
             self.sweep();
             self.work();
         }
