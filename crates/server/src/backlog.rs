@@ -147,7 +147,9 @@ impl Backlog {
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
-            unbacked_bytes: shoal_format::release::Since(budget.host.map_or(0, |host| host.unbacked)),
+            unbacked_bytes: shoal_format::release::Since(
+                budget.avoided + budget.host.map_or(0, |host| host.unbacked),
+            ),
             wants_kernel_files: shoal_format::release::Since(
                 published.state.features.has(shoal_format::features::KERNEL_FILES),
             ),

@@ -99,7 +99,7 @@ impl Troubles {
             let news = self.backlog.news();
             let remedy = match news.unbacked_bytes.0 {
                 0 => "add a disk",
-                _ => "make room on the fullest file system that holds a disk",
+                _ => "make room on the file systems that hold the disks, or add a disk on another",
             };
             warn!(
                 event = "volume_full",

@@ -432,6 +432,15 @@ impl Leader {
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Prompt, space::watch_hosts(allocator.clone(), volume.clone(), settings.clone())),
+            env.start(
+                Lane::Bulk,
+                space::avoid_full_hosts(
+                    allocator.clone(),
+                    volume.clone(),
+                    published.clone(),
+                    settings.clone(),
+                ),
+            ),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, parts.reporter.scrubber.clone().run()),
             env.start(Lane::Bulk, parts.reporter.remover.clone().run()),

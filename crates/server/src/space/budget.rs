@@ -33,6 +33,8 @@ pub struct Budget {
     /// The part of the reserve that the pool keeps at hand: all, unless `pool_bytes` is small.
     pub reserve_at_hand: u64,
     pub host: Option<Host>,
+    /// The free space of [disks whose hosts are full](super::full_hosts). It is left out of `sizes`.
+    pub avoided: u64,
 }
 
 /// What is kept from files, so that deleting, merging and compacting work on a full volume.
@@ -228,6 +230,7 @@ mod tests {
                     is_stalled: false,
                     reserve_at_hand: MIN_RESERVE,
                     host: None,
+                    avoided: 0,
                 };
                 assert_eq!(budget.has_reserve_and(0, 0), budget.spare(Need::Deleting) > 0);
                 budget.has_reserve_and(0, 0)

@@ -8,7 +8,7 @@
 //! Settlements follow one another, so each must take few round trips however many extents it has. Which
 //! extents it has is decided in `turns`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join, try_join};
@@ -45,7 +45,7 @@ const LEAVES_AT_ONCE: usize = 1024;
 const MANY_DISKS: usize = 16;
 
 /// What the pool has room for.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Appetite {
     /// Bytes of large extents, even if they were never used.
     large: u64,
@@ -54,13 +54,13 @@ struct Appetite {
     extents: usize,
     /// Nothing is wanted of the disks before this.
     first_disk: usize,
-    /// Nor of this one, which is leaving.
-    shunned: Option<usize>,
+    /// Nor of these, which are leaving or avoided.
+    shunned: BTreeSet<usize>,
 }
 
 impl Appetite {
     fn likes_disk(&self, disk: usize) -> bool {
-        disk >= self.first_disk && Some(disk) != self.shunned
+        disk >= self.first_disk && !self.shunned.contains(&disk)
     }
 
     fn likes(&self, extent: Extent) -> bool {
@@ -100,7 +100,10 @@ pub async fn settle(settler: Settler) -> Result<()> {
     let (mut hurry, mut waiting, mut patrol) = (false, Waiting::default(), Patrol::default());
     let mut moved_to = Vec::new();
     loop {
-        let stranded = allocator.state.lock().stranded;
+        let stranded = {
+            let state = allocator.state.lock();
+            state.stranded + state.hosts.avoided.free
+        };
         let (is_short, is_crowded) = {
             let accounts = &settler.published.read().state.accounts;
             // Searches may restart sooner than writers be slowed.
@@ -163,7 +166,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 },
                 bytes: (2 * allocator.target).saturating_sub(pool.bytes()),
                 extents: (most_extents * 3 / 4).saturating_sub(pool.extents()).min(limit),
-                shunned: pool.shunned(),
+                shunned: pool.shunned().clone(),
             }
         };
 
@@ -273,7 +276,7 @@ async fn settle_once(
     rested.remove_all(&refused);
     let mut new = old.clone();
     new.insert_all(&incoming);
-    let drawn = draw(&new, &rested, appetite, appetite.disks(volume));
+    let drawn = draw(&new, &rested, appetite.clone(), appetite.disks(volume));
     new.remove_all(&drawn);
     let drawn_large: u64 = drawn.iter().filter(|it| free::is_large(*it)).map(|it| it.len).sum();
     let is_out_of_large = appetite.first_disk == 0
@@ -384,7 +387,7 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: &mut Appetite) -> Re
     let mut cursor = Cursor::seek(volume, root, &start, Caching::Keep).await?;
     for _ in 0..if appetite.bytes > 0 { appetite.extents } else { 0 } {
         let Some(found) = extent_at(&cursor, free::BY_ADDRESS)? else { break };
-        if let Some(disk) = appetite.shunned.filter(|disk| *disk == found.start.disk()) {
+        if let Some(&disk) = appetite.shunned.get(&found.start.disk()) {
             cursor.skip_to(&free::key_by_end(Extent::whole_disk(disk).end() + 1)).await?;
             continue;
         }

@@ -1,17 +1,19 @@
 //! Keeps a sparse disk from outgrowing the file system that holds it, its *host*. Its store would stop, and all would wait.
 //!
 //! Files get no more than the tightest host has free, less a reserve and what the journal has yet to fill. That holds whichever disks share a host, and
-//! whichever the space is given out on. Deleting may use half of that reserve, and merging nearly all of it.
+//! whichever the space is given out on, but for [disks that are avoided](super::full_hosts). Deleting may use half of that reserve, and merging nearly all of it.
 //! What they free gives a host nothing until it has been discarded, so a merge that lacks room hurries that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use shoal_disk::{Error, Result, Volume};
 use shoal_format::reservation::HostRoom;
+use tracing::{info, warn};
 
 use super::budget::reserve_of;
+use super::full_hosts::{Avoided, is_full};
 use super::{Allocator, Need, TRIES};
 
 /// With this much to spare, or with no host to heed, the stores are asked only seldom.
@@ -44,8 +46,13 @@ impl Host {
 
 #[derive(Default)]
 pub struct Hosts {
-    /// `None` if every host can hold its whole disks.
+    /// `None` if every host can hold its whole disks, or has only avoided ones.
     pub tightest: Option<Host>,
+    /// The disks whose hosts are full. It is empty if all are.
+    pub full: BTreeSet<usize>,
+    /// The second becomes the first when the hosts are next measured.
+    pub avoided: Avoided,
+    pub to_avoid: Avoided,
     /// Given out since the stores were last asked.
     spent: u64,
     /// How often they have been asked, and have answered.
@@ -76,7 +83,7 @@ impl Hosts {
 
     /// If so, even small pieces of freed space go back to their host, or deleting small files would make no room.
     pub fn are_tight(&self) -> bool {
-        self.tightest.is_some_and(|host| host.room < host.used)
+        self.tightest.is_some_and(|host| host.room < host.used) || !self.avoided.disks.is_empty()
     }
 }
 
@@ -111,11 +118,35 @@ pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) {
     // Nothing more is put on a disk that is leaving, and its full host may be why it is.
     let leaving = allocator.leaving();
     let journal = allocator.journal.unwritten_bytes();
-    let rooms = rooms_of(&ask_hosts(volume, leaving).await, journal);
-    let sizes = allocator.journal.sizes();
-    let mut state = allocator.state.lock();
+    let answers = ask_hosts(volume, leaving).await;
+    let mut rooms = rooms_of(&answers, journal);
+    let disks_on = |id| {
+        answers
+            .iter()
+            .enumerate()
+            .filter(move |(_, it)| it.is_some_and(|host| host.id == id))
+            .map(|(disk, _)| disk)
+    };
+    let (sizes, owed) = (allocator.journal.sizes(), allocator.budget().owed());
+    let mut guard = allocator.state.lock();
+    let state = &mut *guard;
     let (used, hosts) = (sizes.volume.saturating_sub(sizes.free + granted), &mut state.hosts);
-    let nominal = (sizes.free + granted).saturating_sub(reserve_of(sizes.volume));
+    let before = std::mem::replace(&mut hosts.avoided, hosts.to_avoid.clone()).disks;
+    let is_avoided = |id| disks_on(id).all(|disk| hosts.avoided.disks.contains(&disk));
+    let full = rooms.iter().filter(|(id, room)| {
+        is_full(
+            room.saturating_sub(granted + owed),
+            reserve_of(used.saturating_add(**room)),
+            is_avoided(**id),
+        )
+    });
+    let full = BTreeSet::from_iter(full.flat_map(|(id, _)| disks_on(*id)));
+    let is_other = |disk| !full.contains(&disk) && Some(disk) != leaving && !volume.is_removed(disk);
+    hosts.full = if (0..answers.len()).any(is_other) { full } else { BTreeSet::new() };
+    rooms.retain(|id, _| !is_avoided(*id));
+
+    let nominal = (sizes.free + granted)
+        .saturating_sub(hosts.avoided.free + reserve_of(sizes.volume.saturating_sub(hosts.avoided.free)));
     hosts.rounds += 1;
     let shown = hosts.tightest.map_or(0, |host| host.unbacked);
     hosts.tightest = rooms.into_values().min().map(|room| {
@@ -123,7 +154,21 @@ pub async fn measure_hosts(allocator: &Allocator, volume: &Volume) {
         let unbacked = unbacked(nominal, room.saturating_sub(reserve), shown);
         Host { room: room.saturating_sub(granted + hosts.spent), reserve, used, unbacked }
     });
-    drop(state);
+    for disk in hosts.avoided.disks.difference(&before) {
+        warn!(event = "disk_avoided", disk, "the file system beneath a disk is full; using the other disks");
+    }
+    for disk in before.difference(&hosts.avoided.disks) {
+        info!(event = "disk_used_again", disk, "space is given out on this disk again");
+    }
+    let has_changed = before != hosts.avoided.disks;
+    if has_changed {
+        state.shun_disks();
+    }
+    drop(guard);
+    if has_changed {
+        allocator.fit_reserve();
+        allocator.wanted.raise();
+    }
     allocator.measured.raise();
 }
 

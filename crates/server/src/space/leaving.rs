@@ -16,7 +16,7 @@ use super::{Allocator, Loan, Need, Settler};
 
 impl Allocator {
     pub fn leaving(&self) -> Option<usize> {
-        self.state.lock().pool.shunned()
+        self.state.lock().leaving
     }
 
     /// The size of that disk. Its space leaves the budget as the record is queued, which is before we observe that.
@@ -28,7 +28,7 @@ impl Allocator {
     /// So much of this disk is free, and counts for nobody.
     pub fn note_stranded(&self, disk: usize, bytes: u64) {
         let state = &mut *self.state.lock();
-        if state.pool.shunned() == Some(disk) {
+        if state.leaving == Some(disk) {
             state.stranded = bytes;
         }
     }
@@ -36,9 +36,9 @@ impl Allocator {
     pub(super) fn observe_removal(&self, step: &Step) {
         let leaving = if let Step::Began(leaving) = step { Some(leaving.disk) } else { None };
         let state = &mut *self.state.lock();
-        if leaving != state.pool.shunned() {
-            state.pool.shun(leaving);
-            (state.stranded, state.starving) = (0, true);
+        if leaving != state.leaving {
+            (state.leaving, state.stranded) = (leaving, 0);
+            state.shun_disks();
             self.wanted.raise();
         }
     }

@@ -10,6 +10,7 @@ mod census;
 mod discards;
 mod fragments;
 mod free_tree;
+mod full_hosts;
 mod grants;
 mod hosts;
 mod keeper;
@@ -46,6 +47,7 @@ use self::discards::Discards;
 pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, most_at_once, settle};
+pub use self::full_hosts::avoid_full_hosts;
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::hosts::{lack_for_moving, measure_hosts, watch_hosts};
 pub use self::keeper::keep_snapshots;
@@ -93,6 +95,7 @@ struct State {
     keeper: keeper::Inbox,
     /// Durably freed space that no snapshot uses, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
+    leaving: Option<usize>,
     /// See [`Sizes::stranded`](crate::journal::Sizes::stranded).
     stranded: u64,
     /// A borrower is waiting, so nothing may rest any longer.
@@ -112,6 +115,12 @@ struct State {
 }
 
 impl State {
+    /// After a change to which disks are leaving or avoided. A settlement must then fill the pool from the others.
+    fn shun_disks(&mut self) {
+        self.pool.shun(self.hosts.avoided.disks.iter().copied().chain(self.leaving).collect());
+        self.starving = true;
+    }
+
     /// Where space goes as it is freed.
     fn freed(&mut self) -> &mut VecDeque<(Instant, ExtentSet)> {
         if self.keeper.newest.is_some() || self.keeper.is_making {
@@ -140,6 +149,7 @@ impl Allocator {
             discards: Discards::default(),
             hosts: hosts::Hosts::default(),
             resting: VecDeque::new(),
+            leaving: durable.removals().leaving.map(|it| it.disk),
             stranded: 0,
             starving: false,
             pins: 0,
@@ -150,7 +160,7 @@ impl Allocator {
             pressed_until: now,
             awaited_until: now,
         };
-        state.pool.shun(durable.removals().leaving.map(|it| it.disk));
+        state.pool.shun(state.leaving.into_iter().collect());
         state.keeper.newest = durable.snapshots().newest();
         state.freed().push_back((now, accounts.resting.clone()));
         Self {
@@ -173,23 +183,22 @@ impl Allocator {
 
     pub fn budget(&self) -> Budget {
         let mut sizes = self.journal.sizes();
-        let State { compacted, stranded, .. } = *self.state.lock();
+        let (compacted, stranded, host, avoided) = {
+            let State { compacted, stranded, hosts, .. } = &*self.state.lock();
+            (*compacted, *stranded, hosts.tightest, hosts.avoided.free)
+        };
         let leaving = self.leaving_bytes();
         let stranded = stranded.min(leaving);
         sizes.to_move = leaving - stranded;
         (sizes.free, sizes.stranded) = (sizes.free.saturating_sub(stranded), stranded);
+        let avoided = avoided.min(sizes.free);
+        (sizes.free, sizes.volume) = (sizes.free - avoided, sizes.volume.saturating_sub(avoided));
         let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
         let can_compact =
             self.holds_back(Work::Compacting) || is_any_due && self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
         let is_stalled = !sizes.can_merge && !can_compact;
-        Budget {
-            sizes,
-            page_bytes: self.page_bytes,
-            is_stalled,
-            reserve_at_hand,
-            host: self.state.lock().hosts.tightest,
-        }
+        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand, host, avoided }
     }
 
     /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.
@@ -307,7 +316,7 @@ impl Allocator {
         budget.is_short()
             || self.is_low()
                 && self.journal.ahead(|accounts| accounts.free_tree_bytes).0
-                    < self.target + budget.sizes.stranded
+                    < self.target + budget.sizes.stranded + budget.avoided
     }
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.

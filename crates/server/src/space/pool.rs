@@ -75,8 +75,8 @@ pub struct Pool {
     data_turn: usize,
     /// What came back from rest and hasn't been used since. Only for counting.
     recycled: ExtentSet,
-    /// The disk that is leaving, and its space, which counts for nothing and is on its way to the free tree.
-    shunned: Option<usize>,
+    /// The disks that are leaving or avoided, and their space, which counts for nothing and is on its way to the free tree.
+    shunned: BTreeSet<usize>,
     aside: ExtentSet,
 }
 
@@ -92,21 +92,21 @@ impl Pool {
             turn: 0,
             data_turn: 0,
             recycled,
-            shunned: None,
+            shunned: BTreeSet::new(),
             aside: ExtentSet::default(),
         };
         space.iter().for_each(|extent| pool.insert(extent));
         pool
     }
 
-    pub fn shunned(&self) -> Option<usize> {
-        self.shunned
+    pub fn shunned(&self) -> &BTreeSet<usize> {
+        &self.shunned
     }
 
-    pub fn shun(&mut self, disk: Option<usize>) {
-        self.shunned = disk;
+    pub fn shun(&mut self, disks: BTreeSet<usize>) {
         let mut space = std::mem::take(&mut self.aside);
-        space.extend(disk.into_iter().flat_map(|disk| self.take_within(Extent::whole_disk(disk))));
+        space.extend(disks.iter().flat_map(|disk| self.take_within(Extent::whole_disk(*disk))));
+        self.shunned = disks;
         space.iter().for_each(|extent| self.insert(extent));
     }
 
@@ -189,7 +189,7 @@ impl Pool {
 
     pub fn insert(&mut self, extent: Extent) {
         assert!(!self.space.overlaps(extent), "{extent} is in the pool twice");
-        if self.shunned == Some(extent.start.disk()) {
+        if self.shunned.contains(&extent.start.disk()) {
             self.recycled.remove(extent);
             return self.aside.insert(extent);
         }
