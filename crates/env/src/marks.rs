@@ -58,6 +58,8 @@ pub enum Mark {
     LockRequest,
     /// The leader has handed the locks to standbys, or taken them back.
     LocksSpread,
+    /// A standby was given no locks, because some node couldn't reach it.
+    StandbyUnreached,
     LocksTakenBack,
     /// A map has given a busy directory a lock server apart from its stripe.
     DirectorySingledOut,

@@ -267,6 +267,11 @@ pub enum ToServer {
     Running(Vec<Ino>),
     /// To the leader, since protocol 18: the node ends this connection itself, and its process goes on.
     HangingUp,
+    /// Answers [`ToNode::Dial`], with the places in its list of those that didn't answer.
+    Dialled {
+        ticket: u64,
+        unreached: Vec<usize>,
+    },
 }
 
 /// A path, from the directory `from`.
@@ -344,6 +349,11 @@ pub enum ToNode {
     WatchEnded(Ticket),
     /// A [`ToNode::Watch`], and the number of a [`ToNode::WatchEnded`] that the node may put off until its next change.
     BriefWatch(Watch, u64),
+    /// From the leader, since protocol 18: these standbys may be about to grant locks. Does the node reach them?
+    Dial {
+        ticket: u64,
+        servers: Vec<String>,
+    },
 }
 
 /// A change to something that kernels keep with no lock.
@@ -501,7 +511,7 @@ impl ToNode {
                 }),
                 _ => true,
             },
-            ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) => true,
+            ToNode::LocksMoved | ToNode::Pong | ToNode::StampWanted(_) | ToNode::Dial { .. } => true,
             ToNode::Watch(_) | ToNode::WatchEnded(_) | ToNode::BriefWatch(..) => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }

@@ -288,6 +288,7 @@ impl Leader {
             locks: locks.clone(),
             members: members.clone(),
             offers: Default::default(),
+            survey: Default::default(),
         });
         let snapshotter = Arc::new(Snapshotter {
             env: env.clone(),

@@ -325,7 +325,7 @@ impl State {
             ToNode::Reply { id, reply } => self.receive_reply(id, reply),
             ToNode::Grant(grant) => self.receive_grant(place, grant),
             ToNode::Recall(recall) => self.recall(recall),
-            ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
+            ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong | ToNode::Dial { .. } => {}
             ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
             ToNode::Watch(watch) => self.begin_watch(watch),
             ToNode::BriefWatch(watch, number) => self.begin_brief_watch(place, watch, number),

@@ -15,7 +15,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_env::{Outbox, Side};
+use futures::{Stream, StreamExt};
+use shoal_env::{FrameReader, Outbox, Side};
 use shoal_format::item::Watch;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
@@ -186,6 +187,30 @@ pub async fn stay_connected(core: &Core, map: Option<&LockMap>, who: Incarnation
     std::future::pending().await
 }
 
+/// Tells the leader which of the standbys that it names don't get through a handshake with us in half a lease.
+pub async fn dial_when_asked(
+    core: &Core,
+    mut asked: impl Stream<Item = (u64, Vec<String>)> + Unpin,
+) -> Infallible {
+    while let Some((ticket, servers)) = asked.next().await {
+        let patience = core.with(|state| state.lease() / 2);
+        let answers =
+            join_all(Vec::from_iter(servers.iter().map(|at| core.env.timeout(patience, dial(core, at)))))
+                .await;
+        let unreached = (0..servers.len()).filter(|place| !matches!(answers[*place], Ok(Ok(_)))).collect();
+        core.with(|state| state.link.send(&ToServer::Dialled { ticket, unreached }));
+    }
+    std::future::pending().await
+}
+
+async fn dial(
+    core: &Core,
+    address: &str,
+) -> io::Result<(FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send + use<>)> {
+    let stream = core.env.secure(core.env.connect(address).await?, Side::Client).await?;
+    shoal_env::handshake::as_client(&core.env, stream).await
+}
+
 async fn converse(
     core: &Core,
     map: &LockMap,
@@ -193,8 +218,7 @@ async fn converse(
     who: Incarnation,
     is_heard: &AtomicBool,
 ) -> io::Result<Infallible> {
-    let stream = core.env.secure(core.env.connect(&map.servers[place]).await?, Side::Client).await?;
-    let (mut reader, outbox, writing) = shoal_env::handshake::as_client(&core.env, stream).await?;
+    let (mut reader, outbox, writing) = dial(core, &map.servers[place]).await?;
     let reading = async {
         core.with(|state| state.declare_to(core, map, place, who, outbox));
         loop {

@@ -231,6 +231,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
     }
     *unsettled = None;
 
+    let (ask_to_dial, asked_to_dial) = futures::channel::mpsc::unbounded();
     let reading = async {
         loop {
             let message: ToNode = reader.read().await?;
@@ -239,6 +240,8 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
             }
             if let ToNode::LocksMoved = message {
                 return Ok(());
+            } else if let ToNode::Dial { ticket, servers } = &message {
+                let _ = ask_to_dial.unbounded_send((*ticket, servers.clone()));
             }
             core.with(|state| {
                 state.link.last_heard = env.now();
@@ -255,6 +258,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
         unheard = until_unheard(core) => unheard,
         () = until_cut_from_a_disk(core) => Ok(()),
         () = core.signals.link_must_end.when(|| core.state.lock().link.must_end) => Ok(()),
+        never = lock_servers::dial_when_asked(core, asked_to_dial) => match never {},
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = crate::maintenance::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},

@@ -171,7 +171,7 @@ impl Links {
         self.is_lossy(who) && now - last_sign <= self.lease.saturating_mul(EXCUSED_LEASES)
     }
 
-    fn lossy(&self) -> BTreeSet<Incarnation> {
+    pub fn lossy(&self) -> BTreeSet<Incarnation> {
         self.all.iter().filter(|(_, link)| link.is_lossy).map(|(who, _)| *who).collect()
     }
 }

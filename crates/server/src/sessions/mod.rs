@@ -267,6 +267,9 @@ impl Session<'_> {
                 let seat = roster.seats.get_mut(&self.who).filter(|seat| seat.holder == Some(holder));
                 seat.into_iter().for_each(|seat| seat.has_hung_up = true);
             }),
+            ToServer::Dialled { ticket, unreached } => {
+                self.parts.spreader.survey.note(self.who, ticket, &unreached)
+            }
             ToServer::Returned { was, is_done } => {
                 self.with_roster(|_| ())?;
                 self.parts.members.note_return(&was, is_done)

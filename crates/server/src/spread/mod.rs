@@ -12,13 +12,15 @@
 //! - A lock server gets no batch after its map is over. So it never hears of inode numbers that were given under a later
 //!   one, and those can be granted at once.
 //!
-//! This file decides when, and `dealing` who. `feeding` and `offering` are the two ends of the conversation between the leader and a
+//! This file decides when, and `dealing` who, among those that `survey` finds within every node's reach.
+//! `feeding` and `offering` are the two ends of the conversation between the leader and a
 //! standby, and `lock_server` serves the nodes.
 
 mod dealing;
 mod feeding;
 mod lock_server;
 mod offering;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -78,6 +80,7 @@ pub struct Spreader {
     pub workers: Arc<Workers>,
     /// The standbys that are waiting to be needed, by address. Any may have died since.
     pub offers: Mutex<BTreeMap<String, (FrameReader, Outbox)>>,
+    pub survey: survey::Survey,
 }
 
 /// Those that this process has had, tallies included.
@@ -167,8 +170,10 @@ impl Spreader {
     }
 
     /// Moving the locks waits for every node. One that is paused would hold all the others up, and then be fenced.
+    /// So would one that loses packets, for longer.
     fn is_calm(&self) -> bool {
         self.silent().is_empty()
+            && self.members.links.lock().lossy().is_empty()
             && self.members.roster.lock().have_all_declared()
             && !self.members.notices.has_stand_ins()
     }
@@ -176,10 +181,29 @@ impl Spreader {
     /// One map, from its beginning to its end.
     async fn spread(&self, restraint: &mut Restraint) -> Result<(), String> {
         let Self { env, settings, members, .. } = self;
-        let (chosen, next_tries) = (self.choose(&[]), &mut restraint.next_tries);
+        let (after, next_tries) =
+            (|leases: u32| env.now() + settings.lease * leases, &mut restraint.next_tries);
+        let offered = Vec::from_iter(self.offers.lock().keys().cloned());
+        let Some(unreached) = self.unreached(offered).await else { return Ok(()) };
+        for (address, who) in &unreached {
+            warn!(
+                event = "standby_unreached",
+                address,
+                incarnation = who.0,
+                "a node can't reach a standby, which gets no locks"
+            );
+            env.mark(Mark::StandbyUnreached);
+            // It offers itself again if it is alive.
+            self.offers.lock().remove(address);
+            next_tries.insert(address.clone(), after(4 * LEASES_BETWEEN_TRIES));
+        }
+        let chosen = self.choose(&[]);
+        if chosen.is_empty() && !unreached.is_empty() {
+            env.sleep(settings.lease).await;
+            return Ok(());
+        }
         let offers = BTreeMap::from_iter(self.offers.lock().extract_if(.., |it, _| chosen.contains(it)));
         self.workers.assign(Role::Locking, || chosen);
-        let after = |leases: u32| env.now() + settings.lease * leases;
         next_tries.retain(|_, next| *next > env.now());
         next_tries.extend(offers.keys().map(|address| (address.clone(), after(4 * LEASES_BETWEEN_TRIES))));
         let preparing = offers

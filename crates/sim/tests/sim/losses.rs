@@ -134,3 +134,36 @@ fn a_lossy_machine_that_dies_keeps_its_locks_for_some_leases_and_only_while_it_i
         });
     }
 }
+
+/// It costs them one stall, if the locks were spread when the path failed.
+#[test]
+fn a_node_that_cannot_reach_the_lock_servers_stalls_the_others_once() {
+    let mut shape = Shape { servers: 4, ..shape() };
+    shape.settings.leader_locks_per_s = 0;
+    for unreached in [1, 3] {
+        play(0..3, shape.clone(), async |cluster, [one, other, idle]| {
+            let is_spread_over = |count| move |it: &Status| it.lock_servers.len() == count && !it.recovering;
+            cluster.until("spread", is_spread_over(3)).await;
+            let (ino, leader) = (tagged_file(&one, "file").await, cluster.leader().await.machine);
+            sever(
+                cluster,
+                idle.process.machine,
+                cluster.servers().filter(|it| *it != leader).take(unreached),
+            );
+            let (mut stalls, began) = (0, cluster.world.elapsed());
+            while let before = cluster.world.elapsed()
+                && before < began + 300 * SECOND
+            {
+                one.write(ino, 0, "one".into()).await.unwrap();
+                other.write(ino, 0, "other".into()).await.unwrap();
+                stalls += u32::from(cluster.world.elapsed() - before > 2 * SECOND);
+                cluster.world.sleep(SECOND).await;
+            }
+            assert!(stalls <= 1, "{stalls} stalls");
+            assert!(cluster.world.count(Mark::StandbyUnreached) > 0);
+            cluster.until("spread over the rest", is_spread_over(3 - unreached)).await;
+            cluster.world.heal();
+            cluster.until("spread over all", is_spread_over(3)).await;
+        });
+    }
+}
