@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use crate::Stream;
 
 /// Since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
 thread_local! {
@@ -33,8 +34,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        // Most messages are one packet, whose loss only a timeout shows. This keeps the first six timeouts from doubling.
-        set_option(stream.as_raw_fd(), libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
+        back_off_little(stream.as_raw_fd());
         Self { stream: Some(stream), has_moved: false }
     }
 
@@ -78,18 +78,25 @@ pub fn is_remote(stream: &Stream) -> bool {
 }
 
 /// How many packets of data a connection has sent, without those under way, and how many have arrived.
+/// How many of a connection's packets of data have arrived, and how many tries were lost.
 #[derive(Clone, Copy, Default)]
 pub struct Packets {
-    pub sent: u32,
     pub delivered: u32,
+    pub lost: u32,
 }
 
 impl Packets {
-    #[must_use]
-    pub fn since(self, earlier: Self) -> Self {
-        // The counts wrap, and can go back by a few.
-        let advance = |from: u32, to: u32| to.wrapping_sub(from).cast_signed().max(0).cast_unsigned();
-        Self { sent: advance(earlier.sent, self.sent), delivered: advance(earlier.delivered, self.delivered) }
+    /// Gives what `later` has in addition. The counts wrap, and one that has gone back by a few isn't counted twice.
+    pub fn catch_up(&mut self, later: Self) -> Self {
+        let advance = |count: &mut u32, later: u32| {
+            let more = later.wrapping_sub(*count).cast_signed().max(0).cast_unsigned();
+            *count = count.wrapping_add(more);
+            more
+        };
+        Self {
+            delivered: advance(&mut self.delivered, later.delivered),
+            lost: advance(&mut self.lost, later.lost),
+        }
     }
 }
 
@@ -109,7 +116,7 @@ impl Delivery {
     /// Has a lost packet sent again 20 ms after its round trip, and not 200. A search takes hundreds of packets, so a rare
     /// loss would decide its p99. Both ends must do it, since it also shortens the delay of acknowledgements.
     pub fn retransmit_soon(self) {
-        self.0.into_iter().for_each(|socket| set_option(socket, TCP_RTO_MIN_US, 20_000));
+        self.0.into_iter().for_each(|socket| _ = set_option(socket, TCP_RTO_MIN_US, 20_000));
     }
 
     /// It gives nothing unless the stream is TCP.
@@ -125,14 +132,17 @@ impl Delivery {
         let code = unsafe {
             libc::getsockopt(self.0?, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len)
         };
+        // The first delivery is that of the SYN. And the kernel doesn't say whether a tail loss probe is under way.
+        let delivered = info.tcpi_delivered.wrapping_sub(1);
+        let probe = u32::from(info.tcpi_unacked > 0);
+        let under_way = info.tcpi_unacked.saturating_sub(info.tcpi_sacked) + info.tcpi_retrans + probe;
         // The count of retransmissions would miss what our own machine's queue has dropped.
-        let under_way = info.tcpi_unacked.saturating_sub(info.tcpi_sacked) + info.tcpi_retrans;
-        let sent = info.tcpi_data_segs_out.wrapping_sub(under_way);
         // A packet that arrived twice shows a loss on the way back.
-        let delivered = info.tcpi_delivered.wrapping_sub(info.tcpi_dsack_dups);
+        let missed = info.tcpi_data_segs_out.wrapping_sub(under_way).wrapping_sub(delivered);
+        let lost = missed.wrapping_add(info.tcpi_dsack_dups);
         let is_stalled = info.tcpi_retransmits > 0 || info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0;
         // Before Linux 4.18 the kernel doesn't count deliveries.
-        (code == 0 && info.tcpi_delivered > 0 && !is_stalled).then_some(Packets { sent, delivered })
+        (code == 0 && info.tcpi_delivered > 0 && !is_stalled).then_some(Packets { delivered, lost })
     }
 
     /// Always true of a stream that isn't TCP.
@@ -151,11 +161,21 @@ fn delay_acks(stream: &TcpStream) {
     set_option(stream.as_raw_fd(), libc::TCP_QUICKACK, 0);
 }
 
-/// A kernel that lacks the option does without.
-fn set_option(socket: RawFd, option: libc::c_int, value: libc::c_int) {
+/// Most messages are one packet, whose loss only a timeout shows. If those kept doubling, a link that loses half of its packets
+/// would stand still for minutes. So the first six don't, and none is longer than a second.
+fn back_off_little(socket: RawFd) {
+    set_option(socket, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
+    if set_option(socket, TCP_RTO_MAX_MS, 1000) {
+        // Linux gives a connection up after fifteen timeouts, which otherwise take this long.
+        set_option(socket, libc::TCP_USER_TIMEOUT, 925_000);
+    }
+}
+
+/// False if the kernel lacks the option, and so does without.
+fn set_option(socket: RawFd, option: libc::c_int, value: libc::c_int) -> bool {
     let len = size_of_val(&value) as libc::socklen_t;
     // SAFETY: `value` is valid for reading.
-    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, (&raw const value).cast(), len) };
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, (&raw const value).cast(), len) == 0 }
 }
 
 impl AsyncRead for Socket {

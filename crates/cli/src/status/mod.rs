@@ -169,7 +169,7 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
     }
 
     let is_listed = |member: &&status::MemberStatus| {
-        all || status.members.len() <= MEMBERS || State::of(member) != State::Live
+        all || status.members.len() <= MEMBERS || State::of(member) != State::Live || member.is_lossy.0
     };
     let listed: Vec<_> = status.members.iter().filter(is_listed).collect();
     let width = listed.iter().map(|member| member.name.len()).fold(16, usize::max);

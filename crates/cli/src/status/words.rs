@@ -37,11 +37,12 @@ impl State {
 }
 
 pub fn state(member: &MemberStatus) -> String {
-    match State::of(member) {
+    let state = match State::of(member) {
         State::Silent if member.connected => format!("silent for {}", time(member.silent_s)),
         State::Silent => format!("disconnected, {}", time(member.silent_s)),
         state => <&str>::from(state).into(),
-    }
+    };
+    if member.is_lossy.0 { format!("{state}, loses packets") } else { state }
 }
 
 /// A name is its node's own choice, and must not steer the terminal.

@@ -3,9 +3,10 @@
 //! TCP backs off for seconds on such a link, so a node can be silent for a lease though nothing else is wrong with it.
 //! A loss counts only once TCP has repaired it. So a machine that has gone shows none, and nor does one that is only paused.
 //!
-//! A node is *lossy* if it has lately lost many packets, or lost one just as it fell silent. If half of the nodes are, the
-//! leader's own link may be at fault, which is *congestion*. Its first victims have had no time to show losses, so whoever
-//! fell silent as it began counts as lossy too.
+//! A node is *lossy* if it has lately lost many packets. It then keeps its locks until `absence_timeout`. One that lost a packet
+//! just as it fell silent may be about to show that, and gets some leases. If half of the nodes are lossy, the leader's own link
+//! may be at fault, which is *congestion*. Its first victims have had no time to show losses, so whoever fell silent as it began
+//! counts as lossy too.
 //!
 //! The journal lists the lossy nodes, and a new leader starts from that. All this only puts a fence off, so safety doesn't rest on it.
 
@@ -22,7 +23,7 @@ use tracing::{info, warn};
 
 use super::Members;
 
-/// A lossy node may be silent for so many leases after its last sign, or its link's last repaired loss.
+/// A node that may be lossy gets so many leases after its last sign.
 const EXCUSED_LEASES: u32 = 6;
 /// A round weighs as much as this many packets at most, so that a busy node's past doesn't outweigh its present.
 const HEAVIEST_ROUND: f64 = 4.0;
@@ -38,14 +39,11 @@ const BAD_ROUND: f64 = 0.25;
 const GOOD_ROUNDS: u32 = 3;
 /// With fewer lossy nodes it is their own trouble.
 const FEWEST_NODES: usize = 2;
-/// Nodes that have backed off show no losses. So congestion lasts this many leases after the last.
-const CONGESTED_LEASES: u32 = 3;
 
 #[derive(Default)]
 struct Link {
     sent: f64,
     lost: f64,
-    last_loss: Instant,
     /// How many more good rounds it takes to forget the last bad one.
     doubt: u32,
     /// Only a node that is heard can end this.
@@ -54,24 +52,16 @@ struct Link {
 }
 
 impl Link {
-    fn count(&mut self, Packets { sent, delivered }: Packets, now: Instant) {
-        let share = f64::from(sent.saturating_sub(delivered)) / f64::from(sent.max(1));
-        let weight = f64::from(sent).min(HEAVIEST_ROUND);
+    fn count(&mut self, Packets { delivered, lost }: Packets) {
+        let sent = f64::from(delivered) + f64::from(lost);
+        let (share, weight) = (f64::from(lost) / sent.max(1.0), sent.min(HEAVIEST_ROUND));
         self.sent = self.sent * FADING + weight;
         self.lost = self.lost * FADING + (weight * share).min(MOST_LOSSES_IN_A_ROUND);
         self.doubt = if share >= BAD_ROUND { GOOD_ROUNDS } else { self.doubt.saturating_sub(1) };
-        if share > 0.0 {
-            self.last_loss = now;
-        }
     }
 
     fn reaches(&self, (losses, share): (f64, f64)) -> bool {
         self.lost >= losses && self.lost >= share * self.sent
-    }
-
-    /// For losses that we haven't seen ourselves.
-    fn presume_lossy(&mut self, now: Instant) {
-        (self.has_many_losses, self.is_lossy, self.last_loss) = (true, true, now);
     }
 }
 
@@ -85,11 +75,9 @@ pub struct Links {
 
 impl Links {
     /// The last leader found these `lossy`.
-    pub fn new(settings: &Settings, lossy: BTreeSet<Incarnation>, now: Instant) -> Self {
+    pub fn new(settings: &Settings, lossy: BTreeSet<Incarnation>) -> Self {
         let inherit = |who| {
-            let mut link = Link { sent: BEGINS.0, lost: BEGINS.0, ..Link::default() };
-            link.presume_lossy(now);
-            (who, link)
+            (who, Link { sent: BEGINS.0, lost: BEGINS.0, doubt: 0, has_many_losses: true, is_lossy: true })
         };
         let (lease, longest_silence) = (settings.lease, settings.longest_silence());
         Self { lease, longest_silence, all: lossy.into_iter().map(inherit).collect(), congested_since: None }
@@ -108,15 +96,13 @@ impl Links {
                 (self.all.entry(*who).or_default(), now - last_heard > self.longest_silence);
             let was_lossy = link.is_lossy;
             if let Some(packets) = packets.get(who) {
-                link.count(*packets, now);
+                link.count(*packets);
                 link.has_many_losses =
                     link.reaches(BEGINS) || link.has_many_losses && (is_silent || link.reaches(LASTS));
             }
             let began_with_it =
                 |since| last_heard < since + self.lease && since < last_heard + 2 * self.lease;
-            if is_silent && !link.has_many_losses && self.congested_since.is_some_and(began_with_it) {
-                link.presume_lossy(now);
-            }
+            link.has_many_losses |= is_silent && self.congested_since.is_some_and(began_with_it);
             link.is_lossy = link.has_many_losses || is_silent && link.doubt > 0;
             if link.is_lossy && !was_lossy {
                 warn!(
@@ -129,9 +115,7 @@ impl Links {
             }
         }
 
-        let lately = self.lease.saturating_mul(CONGESTED_LEASES);
-        let losing =
-            self.all.values().filter(|it| it.has_many_losses && now - it.last_loss <= lately).count();
+        let losing = self.all.values().filter(|link| link.has_many_losses).count();
         // One that is silent, and showed no losses, says nothing either way.
         let sound = heard.iter().filter(|(who, last)| self.is_sound(**who, **last, now)).count();
         if losing < FEWEST_NODES || losing < sound {
@@ -160,10 +144,7 @@ impl Links {
 
     /// Whether losses may be why it has sent nothing since `last_sign`.
     pub fn excuse(&self, who: Incarnation, last_sign: Instant, now: Instant) -> bool {
-        self.all.get(&who).is_some_and(|link| {
-            link.is_lossy && self.is_congested()
-                || self.is_struggling(who, last_sign.max(link.last_loss), now)
-        })
+        self.all.get(&who).is_some_and(|link| link.has_many_losses) || self.is_struggling(who, last_sign, now)
     }
 
     /// Whether it is lossy, and has lately got something through.
@@ -202,8 +183,8 @@ impl Meters {
         let mut sums = BTreeMap::<_, Packets>::new();
         for (who, meter, counted) in self.0.lock().values_mut() {
             if let Some(all) = meter().filter(|all| all.delivered != counted.delivered) {
-                let (new, sum) = (all.since(std::mem::replace(counted, all)), sums.entry(*who).or_default());
-                sum.sent = sum.sent.saturating_add(new.sent);
+                let (new, sum) = (counted.catch_up(all), sums.entry(*who).or_default());
+                sum.lost = sum.lost.saturating_add(new.lost);
                 sum.delivered = sum.delivered.saturating_add(new.delivered);
             }
         }
@@ -240,7 +221,7 @@ mod tests {
         fn new(inherited: &[u64]) -> Self {
             let (now, lossy) = (Instant::default(), inherited.iter().copied().map(Incarnation).collect());
             let heard = (0..8).map(|who| (Incarnation(who), now)).collect();
-            Self(Links::new(&Settings::default(), lossy, now), heard, now)
+            Self(Links::new(&Settings::default(), lossy), heard, now)
         }
 
         /// In each round a node loses so many packets of 100, or is silent. Gives those whose silence is then excused.
@@ -249,7 +230,7 @@ mod tests {
             for _ in 0..rounds {
                 *now = *now + Settings::default().heartbeat;
                 let round =
-                    |who| Some((Incarnation(who), Packets { sent: 100, delivered: 100 - lost(who)? }));
+                    |who| Some((Incarnation(who), Packets { delivered: 100 - lost(who)?, lost: lost(who)? }));
                 let packets = BTreeMap::from_iter((0..8).filter_map(round));
                 heard.extend(packets.keys().map(|who| (*who, *now)));
                 links.judge(heard, &packets, *now);
@@ -274,20 +255,13 @@ mod tests {
     }
 
     #[test]
-    fn a_lossy_node_that_shows_nothing_more_is_excused_for_some_leases() {
-        let mut rig = Rig::new(&[]);
-        rig.run(20, |who| Some(if who == 0 { 50 } else { 0 }));
-        assert_eq!(rig.run(80, |who| (who > 0).then_some(0)), [0]);
-        assert_eq!(rig.run(10, |who| (who > 0).then_some(0)), NOBODY);
-    }
-
-    #[test]
-    fn one_stall_excuses_only_a_silence_that_follows_at_once() {
+    fn one_stall_excuses_only_a_silence_that_follows_at_once_and_not_for_long() {
         for (good_rounds, excused) in [(0, &[0][..]), (GOOD_ROUNDS, &NOBODY)] {
             let mut rig = Rig::new(&[]);
             assert_eq!(rig.run(1, |who| Some(if who == 0 { 90 } else { 0 })), NOBODY);
             rig.run(good_rounds, |_| Some(0));
             assert_eq!(rig.run(16, |who| (who > 0).then_some(0)), excused);
+            assert_eq!(rig.run(80, |who| (who > 0).then_some(0)), NOBODY);
         }
     }
 

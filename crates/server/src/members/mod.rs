@@ -112,7 +112,7 @@ impl Members {
         took_lead: Instant,
     ) -> Self {
         let roster = Mutex::new(Roster::new(&published.read().state, &settings, took_lead));
-        let links = Mutex::new(Links::new(&settings, published.read().state.lossy_links(), took_lead));
+        let links = Mutex::new(Links::new(&settings, published.read().state.lossy_links()));
         let (notices, lock_servers, countdowns, closed) = Default::default();
         let members = Self {
             env,
@@ -263,10 +263,10 @@ pub async fn watch(
             let links = &*members.links.lock();
             let is_any_sound =
                 || roster.seats.iter().any(|(who, it)| links.is_sound(*who, it.last_heard, now));
-            let may_step_aside = match links.is_congested() {
-                true => turns == 0 && most_servers > 1 && (servers < most_servers || !is_any_sound()),
-                false => turns == 0 || may_be_another && !outages.has_heard_anyone(),
-            };
+            let may_do_better =
+                !links.is_congested() || most_servers > 1 && (servers < most_servers || !is_any_sound());
+            let may_step_aside =
+                may_do_better && (turns == 0 || may_be_another && !outages.has_heard_anyone());
             if roster.seats.values().any(|seat| !seat.closing) {
                 knocks = Knocks::new(now);
             } else if is_wanted {

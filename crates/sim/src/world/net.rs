@@ -242,7 +242,7 @@ pub fn meter(stream: &Stream) -> Meter {
             return None;
         }
         while let Some((_, lost)) = flow.repairs.pop_front_if(|(time, _)| *time <= now) {
-            flow.packets.sent += lost;
+            flow.packets.lost += lost;
         }
         Some(flow.packets)
     })
@@ -302,8 +302,7 @@ impl AsyncRead for End {
         {
             buffer.put_slice(&piece.split_to(piece.len().min(buffer.remaining())));
             if flow.pieces.pop_front_if(|(_, piece)| piece.is_empty()).is_some() {
-                (flow.packets.sent, flow.packets.delivered) =
-                    (flow.packets.sent + 1, flow.packets.delivered + 1);
+                flow.packets.delivered += 1;
             }
         }
         if buffer.remaining() < before {

@@ -72,8 +72,7 @@ fn a_new_leader_knows_which_nodes_lose_packets() {
         play(0..3, shape(), async |cluster, nodes: [Client; 9]| {
             work_through(cluster, &nodes, async {
                 lose(cluster, &nodes[..count], 0.5);
-                lossy_nodes(cluster, count).await;
-                cluster.world.sleep(SECOND).await;
+                cluster.world.sleep(20 * SECOND).await;
                 restart(cluster, cluster.leader().await.machine);
                 nodes[..count]
                     .iter()
@@ -118,11 +117,12 @@ fn a_dead_machines_locks_go_after_a_lease_however_many_others_lose_packets() {
 }
 
 #[test]
-fn a_lossy_machine_that_dies_keeps_its_locks_for_some_leases_and_only_while_it_is_lossy() {
-    for (has_healed, leases) in [(false, 5..7), (true, 1..2)] {
+fn a_lossy_machine_that_dies_keeps_its_locks_until_absence_timeout_but_only_while_it_is_lossy() {
+    for (has_healed, leases) in [(false, 16..19), (true, 1..2)] {
         play(0..3, shape(), async |cluster, [dead, reader, _third]| {
             let ino = tagged_file(&dead, "file").await;
             cluster.world.lose(dead.process.machine, 0.5);
+            cluster.world.sleep(20 * SECOND).await;
             lossy_nodes(cluster, 1).await;
             if has_healed {
                 cluster.world.heal();
