@@ -674,7 +674,7 @@ F is a bug that an independent test or a review found in 0.2.0 or since, and U o
 - [F234: deleting, or storing to a mapping, on a full host stopped the store](bugs/F234-merges-filled-the-host.md)
 - [F235: a host that stores shared, or that had just been added, was filled](bugs/F235-a-shared-or-added-host-was-not-heeded.md)
 - [F236: `remove-disk` wasn't refused when another disk's host lacked room](bugs/F236-a-removal-filled-a-host.md)
-- [F237: adding a disk makes no room while a host is full (open)](bugs/F237-a-new-disk-beside-a-full-host.md)
+- [F237: adding a disk made no room while a host was full](bugs/F237-a-new-disk-beside-a-full-host.md)
 - [F238: scattered stores wait on a full host (open)](bugs/F238-scattered-stores-wait-on-a-full-host.md)
 - [F301: another node's read-ahead ended a paused node](bugs/F301-fetching-ahead-ends-a-node.md)
 - [F302: a backup ended a paused mount](bugs/F302-a-backup-ended-a-paused-mount.md)

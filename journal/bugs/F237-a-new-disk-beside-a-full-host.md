@@ -1,4 +1,4 @@
-# F237: adding a disk makes no room while a host is full (open)
+# F237: adding a disk made no room while a host was full
 
 **Found by** an independent test of disks.
 
@@ -6,8 +6,14 @@
 
 **Cause.** [The tightest host](F210-a-full-host-stopped-the-cluster.md) bounds the whole volume, since space is given out on all disks in turn.
 
-**What was done.** The log and the runbook now give the remedies that work: make room on that host, or empty its disk onto the new one.
+**Fix.** The pool avoids the disks of a full host as it does a disk that is leaving, and the budget leaves out their free space and their host (`server/space/full_hosts.rs`). Nothing is journalled: a new leader measures the hosts, and decides the same.
 
-**The fix that is left.** The pool would lend nothing on a full host's disks, and the budget would count their free space for nobody, as for a disk that is leaving. The accounts know only one such disk, by an operator's order. That wasn't built.
+- A host is full below one and a half reserves, so that the change comes before any file is refused. It is used again above three.
+- A disk is avoided only while the others have room for files. After that the tightest host bounds the volume as before. So the rules by which deleting always works on a full volume needed no second version.
+- The volume's reserve is worked out without the avoided space. A sparse disk of 2 PiB has one of 512 MiB, which would take all of a small added disk.
 
-**Test.** `adding-a-disk-makes-no-room-on-a-full-host`, which is expected to fail.
+**Not built.** A budget for each host would be exact, but every grant, loan and merge would have to say on which disk it spends.
+
+**Cost.** While a host is full the leader keeps counting its disks' free space, for up to a ninth of the time of one task. A new leader bounds the volume by that host until its first count ends, and a write waits up to 10 s for that.
+
+**Tests.** `adding-a-disk-makes-no-room-on-a-full-host`, `full-host-is-avoided-and-used-again`.

@@ -8,7 +8,7 @@
 
 - Any bytes from a node end its silence, on its session or its connection for searches. A node that lacks a store hangs up, so that it is still silent.
 - A node's patience begins again with each step of a handshake.
-- While many of the nodes that do get through are losing packets, silence counts against nobody (`server/members/congestion.rs`).
+- While many of the nodes that do get through are losing packets, silence counts against nobody (since [entry 145](../decisions/145-losses-excuse-only-their-own-node.md), that excuses only the nodes that lose them).
 
 **Wrong guesses.** We first took only returns from gaps for congestion. The trial still failed: the first victim's lease was over before enough others had come back. TCP's count of repeats shows the trouble sooner.
 We then counted the sessions that were losing much, and two runs in five failed. What a machine's own queue drops is never counted as a repeat. So a loss is now a packet that was sent and not delivered, all of a node's connections count, and the mean over the nodes decides.

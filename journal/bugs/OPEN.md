@@ -11,7 +11,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | L36 | A snapshot of a whole machine, with its state directories and under the same names, becomes the volume and takes its added disks. It can't be told from a loss of power. [Claim it as a copy](../../docs/restoring.md) before it is used | [No](L36-snapshot-takes-added-disk.md) | `snapshot-of-a-whole-machine` |
 | D30 | If a disk goes back in time together with all its witnesses' state directories, it opens without the later synced changes. [Leave the witnesses out of backups](../../docs/restoring.md#witnesses) | [No](D30-D35-limits-that-are-bugs.md) | `witnesses-go-back-with-the-disk` |
 | D31 | Witnesses that a claim left out can still open the disk that was left with them. There are then two volumes, and each lacks what is saved to the other. Stop those stores and servers | [No](D30-D35-limits-that-are-bugs.md), unless they meet a process that knows of the claim | `witnesses-left-out-of-a-claim` |
-| D1 | A node whose machine is cut off or suspended beyond `absence_timeout` may lose its open files that have no name, even synced ones. So may a paused one that is no mount. They then give `ESTALE`. Give such a file a name, or raise that setting | [Only](D1-unnamed-file-lost-in-a-pause.md) if a machine that loses power keeps deleted files' space until it is evicted | `unnamed-file-of-a-silent-machine` |
+| D1 | A file that is opened in the last two seconds before its machine falls silent may be freed if another node deletes it, once the silence outlasts `absence_timeout`. It then gives `ESTALE`. That takes an `open` by the library, for writing only, or during a walk through thousands of files | [Only](../decisions/146-keeping-an-absent-nodes-files.md#what-is-left) if every `open` waits for the journal | `file-opened-as-a-machine-falls-silent` |
 | L670 | Bad sectors in a middle level, beyond what parity mends, can block the root directory until a repair. That then resets directories, and moves files to `lost+found`, though their leaves are sound. Restore them from a snapshot or a backup | [No](L670-damage-in-a-middle-level.md): only the lost page said what it had changed. More copies would make it rarer | `repair-resets-what-a-middle-level-covers`, `repair-of-a-middle-level` |
 | F920 | If Samba restarts, Linux's SMB client carries on under the locks that it has lost, and can overwrite another node's update. So it does after the gateway's node has restarted, once it closes another file. Stop such programs before a restart | [Only](F920-smb-lock-retaken.md) by shutting out such a client's machine: it happens on ext4 too | `smb-lock-retaken-over-anothers-update`, `smb-another-file-revives-a-lost-lock` |
 | F935 | If Ganesha or its mount restarts, an NFS client that held a lock file gets errors only for that file. It can overwrite another node's update of the files that the lock guarded. Lock the file that you change | [Only](F935-nfs-client-under-a-lost-lock-file.md) by failing every client's calls: it happens on ext4 too | `nfs-client-works-on-under-a-lost-lock-file` |
@@ -69,7 +69,6 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | N20 | A user's `shoal tags` from the top of a large volume takes hundreds of times as long as root's. Name a small directory, or ask root | None has been tried | None: it is only slow, and no time is promised |
 | | **Errors** | | |
 | F116 | `msync` has given `EIO` beside `MADV_REMOVE` and a punched hole, until the file was closed on that node | [One cause is mended](F116-remove-beside-a-test.md), and no other is known | `remove-beside-a-punch-fails-a-sync` |
-| F237 | While the file system beneath one sparse disk is full, files get `ENOSPC` though a disk is added elsewhere. Make room there, or then empty the full disk with `shoal remove-disk N --empty-only` | [Yes](F237-a-new-disk-beside-a-full-host.md): give out no space on that disk | `adding-a-disk-makes-no-room-on-a-full-host` |
 | F420 | A process in its own user namespace can't read a snapshot unless it has the volume's root mounted. Mount that | [None is known](F408-snapshots-ignore-masks.md) that keeps masks | `rootless-sandbox-cant-read-a-snapshot` |
 | F327 | New in 0.3.0: a program that ends while its node is paused or cut off still counts as running, and writes to it give `ETXTBSY`. That lasts until the node is back, has exited, or is absent for `absence_timeout`. Replace programs by `rename` | [Only](F327-an-ended-program-stays-busy.md) by letting such a node's running programs be overwritten | `ended-program-of-a-paused-node-stays-busy` |
 | D34 | `fallocate` reserves nothing, so a write to its range can give `ENOSPC`. Keep room free | [Yes](D30-D35-limits-that-are-bugs.md) for the first write, with a ledger of reserved space | `allocated-room-is-taken` |

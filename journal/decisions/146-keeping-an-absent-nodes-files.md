@@ -1,0 +1,41 @@
+# 146. An absent node's open files are kept by a list
+
+**The problem.** A machine that was cut off for longer than `absence_timeout` lost its open files that had no name, even synced ones ([D1](../bugs/D1-unnamed-file-lost-in-a-pause.md)). The leader can't tell it from one that has lost power.
+
+## The options
+
+| Option | Why not, or its cost |
+|---|---|
+| Never end the time in which the node is *away* | After one failover nobody knows what it held. No file that existed would then be freed until an eviction, and each waiting deletion takes kilobytes |
+| Journal the keys that it held | They cover every file that it had made or used, and aren't known if it never greeted this leader, or the locks were spread |
+| Leave its orphans unswept | That misses files that another node unlinks, and holds up deletions that were under way |
+| Have each `open` wait for the journal | Every create would pay for a rare fault |
+| **Each node lists its open files in the background** | Chosen |
+
+These were weighed on paper. Only the last was built.
+
+## The rule
+
+For `absence_timeout` all that the node may have open is kept, as before. After that its list is kept, with no limit (the feature `open_files`). The list has:
+
+- each file that two looks, a second apart, both found open. Files that are written and closed at once are never listed;
+- each open file that the node has made an orphan, sent just ahead of the commit that does so. So a synced file with no name is always listed;
+- for a mount, the narrowest ranges of [its kernel's list](../../crates/format/src/kernel_files.rs), up to 65,536 inode numbers. That list is durable before an `open` for reading returns, but spans the volume during a walk.
+
+The list is dropped when the node is evicted, or once it has *ended*:
+
+- It is back, and has locked its files anew; or it has been told of its fence, and `absence_timeout` has passed.
+- A node has joined under its name while it was silent. A mount's name is its host and mount point.
+- Its kernel has closed its connection. Otherwise every killed Python program would keep its temporary files for ever. A node that hangs up by itself says so first. A reset counts only for a node with no warden, since a firewall can send one.
+
+## What is left
+
+A file is kept only for `absence_timeout` if it was opened in the last two seconds before the silence, *and* another node deletes it, *and* it was opened by the library, for writing only, or in the middle of a long walk. To close that, each `open` would have to wait for the journal.
+
+## The cost
+
+- A machine that never returns keeps those files' space until it is evicted. `shoal status` names it. The figure beside it is the size of all nameless files, which the totals have already, so it includes those that live nodes have open.
+- A file that such a node had open can't be moved off a disk, or released, until then.
+- A node writes one small record a second at most while its long-lived files change, and one with each commit that has a new open orphan.
+
+**Tests.** `sim/absences.rs`; `unnamed-file-of-a-silent-machine`, `absent-machines-files-outlast-a-failover`.
