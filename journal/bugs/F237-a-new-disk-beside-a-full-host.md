@@ -12,6 +12,8 @@
 - A disk is avoided only while the others have room for files. After that the tightest host bounds the volume as before. So the rules by which deleting always works on a full volume needed no second version.
 - The volume's reserve is worked out without the avoided space. A sparse disk of 2 PiB has one of 512 MiB, which would take all of a small added disk.
 
+**Missed at first.** A nearly full volume takes freed space back without discarding it, since it will soon be written again. On an avoided disk it never is, so that host stayed full after everything had been deleted. Space on a full host's disks is now always discarded.
+
 **Not built.** A budget for each host would be exact, but every grant, loan and merge would have to say on which disk it spends.
 
 **Cost.** While a host is full the leader keeps counting its disks' free space, for up to a ninth of the time of one task. A new leader bounds the volume by that host until its first count ends, and a write waits up to 10 s for that.

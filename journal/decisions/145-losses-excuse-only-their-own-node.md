@@ -26,7 +26,7 @@ All runs were of the two trials, on five cores of a machine with a load of 60 to
 |---|---|---|
 | 0.3.0, as reported | 7 or 8 fences, up to 3 mounts lost | 60 s |
 | Six leases of excuse; thin linear timeouts; staggered dials | 3 and 2 fences, no mount lost, 1 and 2 failovers | 21.3 s and 4.0 s |
-RESULT_ROW
+| Excused until `absence_timeout`; timeouts of a second at most; a probe isn't a loss | No fence, no mount lost, no failover | 4.1 s |
 
 **Wrong guesses.**
 

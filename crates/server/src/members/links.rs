@@ -29,6 +29,8 @@ const EXCUSED_LEASES: u32 = 6;
 const HEAVIEST_ROUND: f64 = 4.0;
 /// One stall is no lossy link, however often TCP tried meanwhile.
 const MOST_LOSSES_IN_A_ROUND: f64 = 2.0;
+/// More would only delay the verdict that a link is sound again.
+const MOST_LOSSES: f64 = 6.0;
 /// What is left of the counts after each round in which packets arrived. They halve in eight.
 const FADING: f64 = 0.917;
 /// The losses, and their share, that make a node lossy, and that keep it so. A network that always loses a few must do neither.
@@ -56,7 +58,7 @@ impl Link {
         let sent = f64::from(delivered) + f64::from(lost);
         let (share, weight) = (f64::from(lost) / sent.max(1.0), sent.min(HEAVIEST_ROUND));
         self.sent = self.sent * FADING + weight;
-        self.lost = self.lost * FADING + (weight * share).min(MOST_LOSSES_IN_A_ROUND);
+        self.lost = MOST_LOSSES.min(self.lost * FADING + (weight * share).min(MOST_LOSSES_IN_A_ROUND));
         self.doubt = if share >= BAD_ROUND { GOOD_ROUNDS } else { self.doubt.saturating_sub(1) };
     }
 

@@ -181,9 +181,11 @@ impl Budget {
     }
 
     /// Whether it would not be short, once the runs are merged and the helping servers have given back what is `lent`.
+    /// Disks that are avoided are about to be used again if it is.
     pub fn is_room_coming(&self, lent: u64) -> bool {
         let lasting = self.sizes.index.min(self.reserve() / 2) + self.kept_for_moving();
         self.sizes.free + self.idle() + lent > self.reserve() + self.reserve() / 2 + lasting
+            || self.avoided > 0
     }
 
     /// A node may hold space from better times, and a run is smaller than what it comes to. So grants alone don't

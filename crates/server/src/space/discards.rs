@@ -5,6 +5,7 @@
 //!
 //! Invariant: what is being discarded is resting in the accounts and no settlement has it, or is still on loan from the pool.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -37,14 +38,16 @@ impl Discards {
         }
     }
 
-    /// Gives up so many bytes as they are, for a volume that has nothing else.
-    pub fn spare(&mut self, bytes: u64) -> ExtentSet {
+    /// Gives up so many bytes as they are, for a volume that has nothing else. Not on the disks whose hosts need them back.
+    pub fn spare(&mut self, bytes: u64, kept: &BTreeSet<usize>) -> ExtentSet {
         let mut spared = ExtentSet::default();
-        while spared.bytes() < bytes
-            && let Some(extent) = self.to_do.take_front(bytes - spared.bytes())
-        {
-            spared.insert(extent);
+        for mut extent in self.to_do.iter().filter(|extent| !kept.contains(&extent.start.disk())) {
+            if spared.bytes() >= bytes {
+                break;
+            }
+            spared.insert(extent.split_front(bytes - spared.bytes()));
         }
+        self.to_do.remove_all(&spared);
         spared
     }
 

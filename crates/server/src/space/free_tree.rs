@@ -143,7 +143,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
             if is_short || state.pool.is_out_of_large {
                 // A disk that is nearly full will soon be written there again. If not, the pool is swept.
                 let lacking = allocator.target.saturating_sub(state.pool.large_bytes());
-                let spared = state.discards.spare(if hurry { lacking } else { 0 });
+                let spared = state.discards.spare(if hurry { lacking } else { 0 }, &state.hosts.full);
                 state.fragments.note(spared.iter());
                 ripe.insert_all(&spared);
             }
