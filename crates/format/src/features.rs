@@ -119,7 +119,8 @@ impl Features {
         Self(
             [
                 COLD,
-                FORFEITS, GENERATIONS,
+                FORFEITS,
+                GENERATIONS,
                 KERNEL_FILES,
                 LOSSY_LINKS,
                 OPEN_FILES,
