@@ -19,7 +19,7 @@ These were weighed on paper. Only the last was built.
 For `absence_timeout` all that the node may have open is kept, as before. After that its list is kept, with no limit (the feature `open_files`). The list has:
 
 - each file that two looks, a second apart, both found open. Files that are written and closed at once are never listed;
-- each open file that the node has made an orphan, sent just ahead of the commit that does so. So a synced file with no name is always listed;
+- each open file that the node has made an orphan, sent just ahead of the commit that does so. So a synced file that it has unlinked is always listed. One that another node waits to free goes with the next commit or look;
 - for a mount, the narrowest ranges of [its kernel's list](../../crates/format/src/kernel_files.rs), up to 65,536 inode numbers. That list is durable before an `open` for reading returns, but spans the volume during a walk.
 
 The list is dropped when the node is evicted, or once it has *ended*:

@@ -77,7 +77,6 @@ pub fn is_remote(stream: &Stream) -> bool {
         .is_none_or(|peer| Some(peer.ip()) != own_address(stream))
 }
 
-/// How many packets of data a connection has sent, without those under way, and how many have arrived.
 /// How many of a connection's packets of data have arrived, and how many tries were lost.
 #[derive(Clone, Copy, Default)]
 pub struct Packets {

@@ -1,15 +1,15 @@
 //! Has the journal list the files that are open here ([`shoal_format::open_files`]). No call waits for that.
 //!
 //! Most files are open only for a moment, and are never listed. One is listed once two looks in a row have found it
-//! open. If we have removed its last name, or it never had one, it is listed ahead of the commit that says so.
+//! open. If we know that it has no name, it is listed at the next look, or ahead of our next commit.
 
 use std::collections::BTreeSet;
 
 use rangemap::RangeSet;
 use shoal_env::Instant;
-use shoal_format::Ino;
 use shoal_format::open_files::{OpenFiles, bounded};
 use shoal_format::wire::Call;
+use shoal_format::{Ino, KeyRange, Kind};
 
 use crate::state::State;
 
@@ -21,7 +21,7 @@ pub struct OpenList {
     /// What was open at the last look, and when that was.
     seen: BTreeSet<Ino>,
     looked: Instant,
-    /// The open files that have become our orphans since the last commit.
+    /// The open files that have been found to have no name, and are yet to be listed.
     orphaned: BTreeSet<Ino>,
 }
 
@@ -38,11 +38,19 @@ impl State {
         }
     }
 
+    /// Whoever waits to free a file asks for just its `Open` key.
+    pub fn note_wanted_keys(&mut self, keys: &KeyRange) {
+        if keys.start.kind == Kind::Open {
+            self.note_open_orphan(keys.start.ino);
+        }
+    }
+
     /// With each heartbeat.
     pub fn look_at_open_files(&mut self) {
         let now = self.env.now();
         if now - self.open_list.looked >= HEARTBEATS_PER_LOOK * self.heartbeat_interval() {
-            let seen = std::mem::replace(&mut self.open_list.seen, self.opens.keys().copied().collect());
+            let mut seen = std::mem::replace(&mut self.open_list.seen, self.opens.keys().copied().collect());
+            seen.append(&mut self.open_list.orphaned);
             self.open_list.looked = now;
             self.list_open_files(&seen, false);
         }

@@ -324,7 +324,10 @@ impl State {
         match message {
             ToNode::Reply { id, reply } => self.receive_reply(id, reply),
             ToNode::Grant(grant) => self.receive_grant(place, grant),
-            ToNode::Recall(recall) => self.recall(recall),
+            ToNode::Recall(recall) => {
+                self.note_wanted_keys(&recall.range);
+                self.recall(recall)
+            }
             ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong | ToNode::Dial { .. } => {}
             ToNode::StampWanted(ticket) => self.tell_stamp(place, ticket),
             ToNode::Watch(watch) => self.begin_watch(watch),

@@ -88,6 +88,15 @@ impl Tree {
         let lacks = |name: &String| file.is_some_and(|file| !file.xattrs.contains_key(name));
         let entry = |place| self.at(place).map(|ino| &self.files[&ino]);
         let is_gone = |dir: &Ino| !self.is_named(*dir);
+        // A node can name a file that it made, while that is in limbo and so seems to be gone.
+        let places = match op {
+            Op::Create { at, .. } | Op::Link { at, .. } | Op::Lookup(at) | Op::Unlink(at) | Op::Rmdir(at) => {
+                vec![at]
+            }
+            Op::Rename { from, to, .. } => vec![from, to],
+            _ => Vec::new(),
+        };
+        let is_in_a_file = places.iter().any(|at| self.files.get(&at.0).is_some_and(|it| !it.is_dir()));
         let mut reasons = match op {
             Op::Create { at, .. } => {
                 vec![(is_gone(&at.0), Error::NotFound), (entry(at).is_some(), Error::Exists)]
@@ -143,6 +152,7 @@ impl Tree {
             | Op::GetXattr { name, .. } => vec![(lacks(name), Error::NoAttribute)],
             _ => Vec::new(),
         };
+        reasons.push((is_in_a_file, Error::NotDir));
         reasons.push((matches!(subject, Some(None)), Error::Stale));
         reasons.into_iter().filter_map(|(holds, why)| holds.then_some(why)).collect()
     }

@@ -109,8 +109,12 @@ fn a_lock_server_grants_nothing_until_every_node_has_declared_its_locks_there() 
         let [_, standby] = spread(cluster).await;
         cluster.process(standby).strike(Blow::Kill);
         let ino = rewritten(&writer).await;
-        cluster.world.cut(writer.process.machine, standby, LONG);
         cluster.start(standby);
+        // Just after the writer has said that it reaches the standby.
+        while cluster.world.count(Mark::LocksSpread) < 2 {
+            cluster.world.sleep(Duration::from_micros(50)).await;
+        }
+        cluster.world.cut(writer.process.machine, standby, LONG);
         cluster.until("spread again", |status| !status.lock_servers.is_empty()).await;
         let (found, ()) = join!(read(&reader, ino), async {
             cluster.world.sleep(SECOND).await;
