@@ -159,9 +159,12 @@ impl Links {
     }
 }
 
-/// The connections of nodes and of their wardens, each by a number, with its packets as last read.
+/// Whose it is, and its packets as last read.
+type Connection = (Incarnation, Meter, Packets);
+
+/// The connections of nodes and of their wardens, each by a number.
 #[derive(Default, Clone)]
-pub struct Meters(Arc<Mutex<BTreeMap<u64, (Incarnation, Meter, Packets)>>>);
+pub struct Meters(Arc<Mutex<BTreeMap<u64, Connection>>>);
 
 /// Has a connection's packets counted. It must not outlast that connection.
 pub struct Metered(Meters, u64);
