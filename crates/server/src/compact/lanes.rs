@@ -186,8 +186,14 @@ mod tests {
         };
         let chunks = Vec::from_iter((0..44).map(chunk));
         let sizes = Sizes { volume: 64 << 20, free: 5 << 20, ..Sizes::default() };
-        let budget =
-            Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: 8 << 20, host: None };
+        let budget = Budget {
+            sizes,
+            page_bytes: 16 << 10,
+            is_stalled: false,
+            reserve_at_hand: 8 << 20,
+            host: None,
+            avoided: 0,
+        };
         let job = Job::of(affordable(chunks.iter(), budget)).unwrap();
         assert!(job.inputs.len() < chunks.len());
         assert!(job.space_needed(&budget) <= budget.spare_for_compacting());

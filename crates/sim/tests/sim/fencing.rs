@@ -270,14 +270,16 @@ fn keeps_open_files(way_back: Mark) {
             } else {
                 cluster.world.sleep(25 * SECOND).await;
                 assert!(state(cluster).await.away.is_empty());
-                let status = cluster.status().await.unwrap();
-                // It had the last of them open only for a moment, and had heard of no deletion.
-                assert!(status.inodes >= 4, "{} inodes are left", status.inodes);
-                cluster
-                    .order(shoal_format::wire::Order::Evict(status.absent.0[0].incarnation))
-                    .await
-                    .unwrap();
-                cluster.world.sleep(5 * SECOND).await;
+                // A reset passes for the end of its process. Otherwise the two that it left nameless itself are kept.
+                if way_back != Mark::Rejoined {
+                    let status = cluster.status().await.unwrap();
+                    assert!(status.inodes >= 3, "{} inodes are left", status.inodes);
+                    cluster
+                        .order(shoal_format::wire::Order::Evict(status.absent.0[0].incarnation))
+                        .await
+                        .unwrap();
+                    cluster.world.sleep(5 * SECOND).await;
+                }
                 assert_eq!(cluster.status().await.unwrap().inodes, 1);
             }
         });
