@@ -1,6 +1,7 @@
-"""usage: python3 packaging/settings.py markdown | man
+"""usage: python3 packaging/settings.py markdown | internals | man
 
-Describes the settings from their definitions. `markdown` gives docs/settings.md, and `man` the end of shoal.toml(5).
+Describes the settings from their definitions. `markdown` gives docs/settings.md, `internals` gives
+docs/internals/settings.md, and `man` the end of shoal.toml(5).
 """
 
 import math
@@ -14,11 +15,23 @@ HEAD = """# Settings
 
     shoal server --set lease=5s        # or lease = "5s" under [settings] in shoal.toml
 
-No setting can make an answer wrong, and processes may differ in any of them. Each reads its own as it starts.
-`KiB` and `MiB` multiply any number, whether or not it counts bytes. `packaging/settings.py` generates this page.
+The defaults suit a cluster of a few hundred nodes. No setting can make an answer wrong, and processes may differ in any of them.
+Each process reads its own as it starts, so restart it after a change.
+`KiB` and `MiB` multiply any number, whether or not it counts bytes.
 
-| Setting | Default | |
-|---|---|---|"""
+This page has the settings that an operator may have a reason to change. [The others](internals/settings.md) are for tests and tuning.
+`man shoal.toml` has them all."""
+INTERNALS_HEAD = """# Settings for tests and tuning
+
+These are given like [the operator's settings](../settings.md).
+`packaging/settings.py` generates both pages from `crates/format/src/settings.rs`."""
+# A heading of docs/settings.md, and the settings under it.
+FOR_OPERATORS = {
+    "Failures": ["lease", "leader_timeout", "absence_timeout", "commit_interval"],
+    "Memory and cores": ["data_cache_bytes", "node_cache_bytes", "item_cache_bytes", "server_cache_bytes", "server_threads"],
+    "Background work": ["merge_delay", "merge_bytes_per_s", "compact_entries_per_s", "scrub_interval", "scrub_bytes_per_s"],
+    "Snapshots": ["snapshot_schedule"],
+}
 
 
 def as_typed(default: str) -> str:
@@ -40,8 +53,16 @@ def settings() -> list[tuple[str, str, str]]:
     ]
 
 
+def table(names: list[str]) -> str:
+    rows = {name: f"| `{name}` | `{default}` | {text} |" for name, default, text in settings()}
+    return "\n".join(["| Setting | Default | What it does |", "|---|---|---|", *(rows[name] for name in names)])
+
+
 if sys.argv[1:] == ["markdown"]:
-    print(HEAD, *(f"| `{name}` | `{default}` | {text} |" for name, default, text in settings()), sep="\n")
+    print(HEAD, *(f"## {heading}\n\n{table(names)}" for heading, names in FOR_OPERATORS.items()), sep="\n\n")
+elif sys.argv[1:] == ["internals"]:
+    others = [name for name, _, _ in settings() if not any(name in names for names in FOR_OPERATORS.values())]
+    print(INTERNALS_HEAD, table(others), sep="\n\n")
 elif sys.argv[1:] == ["man"]:
     for name, default, text in settings():
         print(f".TP\n\\fB{name}\\fR = {default}\n\\&{text.replace('`', '')}")

@@ -31,6 +31,7 @@ def linters() -> list[Job]:
         "ruff": [f"{tools}/ruff", "check", "--no-cache"],
         "mypy": [f"{tools}/mypy", "--strict", "--cache-dir=/dev/null", "--scripts-are-modules", *TYPED],
         "settings": ["sh", "-c", "python3 packaging/settings.py markdown | diff docs/settings.md -"],
+        "other-settings": ["sh", "-c", "python3 packaging/settings.py internals | diff docs/internals/settings.md -"],
         "promises": ["tests/promises/selftest"],
     }
     return [
