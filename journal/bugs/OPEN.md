@@ -2,6 +2,7 @@
 
 These bugs are open. They are grouped by the worst that they do. Each is listed with the [trials](../../tests/trials) that show it, and that are [expected to fail](../../tests/expected-failures).
 The links in the third column lead to [the journal](../README.md#bugs), which says what was tried. An *unseen* caller is one that its node can't inspect, as from outside the mount's PID namespace.
+[The known issues](../../docs/known-issues.md) list the same bugs by who can meet them, so change both pages together.
 
 | | What happens, and what to do | Is a fix left? | Trials |
 |---|---|---|---|
@@ -18,16 +19,19 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F937 | While a program on an SMB client has a file open, others there that open its name in the same way get that file, even after a node has replaced it. Their writes go to the former file. Close it first | [Not in Shoal](F937-smb-opens-a-replaced-file.md): it happens on ext4 too | `smb-opens-a-replaced-file` |
 | F939 | If Linux's SMB client is denied a rename, it still deletes the file that would have been replaced. That happens if the user may not move the file, or if a program there has the target open. So `perl -i` loses both versions. Use `mv -n`, and edit through a mount or NFS | [Not in Shoal](F939-smb-refused-rename-deleted-its-target.md): it happens on ext4 too | `smb-denied-rename-deletes-the-target`, `smb-rename-over-an-open-file-deletes-it` |
 | U18 | A copy by SMB loses empty tags, and merges keys that differ only in case. Copy through a mount | [Not in Shoal](U18-copy-by-nfs-drops-tags.md): it happens on ext4 too | `copy-by-smb-changes-tags` |
-| K5 | `umount` of a copy of a mount returns without saving stores to mappings, and changes from before the node noticed a copy. It doesn't notice a new namespace's copy at the same place, an overlay's, nor one outside its process namespace. The mount's own `umount` saves all, [if its node may use `acct`](../../docs/differences.md#syncing). Run `sync` on the mount first | [Only](K5-umount-beside-a-copy.md) by committing every change on every mount | `unheard-umount` |
+| K5 | `umount` of a copy of a mount returns without saving stores to mappings, and changes from before the node noticed a copy. It doesn't notice a new namespace's copy at the same place, an overlay's, nor one outside its process namespace. The mount's own `umount` saves all, if its node may use `acct`. Run `sync` on the mount first | [Only](K5-umount-beside-a-copy.md) by committing every change on every mount | `unheard-umount` |
 | K6 | While another node is using a mapped file, a direct read into it from another file system or mount can show a moment after it has returned: on other nodes, and on its own if another thread there used the same page meanwhile. It then undoes a store to a mapping, of that moment, which put back a byte's old value. Sync, close or unlock first. A read that outlasts a second and 256 more handovers of the file fails the next sync, but is lost unseen if it ends in the [microsecond](../../docs/internals/coherence.md#direct-reads-into-a-mapping) when its page is let go | No. [No daemon can keep both](L600-watches-that-end.md) the read and the store, and an error would fail programs that lose nothing | `direct-read-shows-late`, `direct-read-undoes-a-store` |
 | T951 | If the store or every server stands still for most of a lease, a mount with many dirty pages has a second to drop them. On a machine that is far overloaded it may fail to, and is then ended, with its unsynced stores. Raise `lease` there | [No](T951-a-stall-ended-a-busy-mount.md): with no leader to ask, the pages would go stale | `store-stall-ends-a-busy-mount` |
-| L19 | Damage that wipes out the journal's last batch [in three or four places](../../docs/troubleshooting.md#limits), and every witness's notes, looks like a loss of power. The volume stays closed, and after `shoal claim latest` lacks the last synced changes | [No](L19-wiped-last-batch.md) | None that fails, since the loss takes a claim. `wiped-batch-and-no-witness` tests that it stays closed |
+| L19 | Damage that wipes out the journal's last batch [in three or four places](../../docs/internals/damage.md#limits), and every witness's notes, looks like a loss of power. The volume stays closed, and after `shoal claim latest` lacks the last synced changes | [No](L19-wiped-last-batch.md) | None that fails, since the loss takes a claim. `wiped-batch-and-no-witness` tests that it stays closed |
+| G44 | A later `shoal copy` removes the tags that were added to a copy on the mount, if that file or directory has changed in the source. Keep such tags in the manifest of `--tags`, or add them after the last run | [Only](../decisions/161-what-a-second-copy-changes.md) by keeping state between runs, or by never carrying a tag's removal over | None yet |
+| G46 | A standby store misses a rollback of its LUN if the snapshot, the rollback and the serving store's death all fall within one gap of its watch, which is under 2 s. The disk then opens without the changes of that gap, unless a server or a mount that saw them objects. Stop both stores before a rollback | [None is known](../decisions/157-proof-in-place-of-a-witness.md#what-remains) | None yet |
+| G47 | From reading only: nothing checks that the two addresses of a pair of stores lead to one LUN. If they lead to two, both stores serve, and a client takes whichever answers first. What follows hasn't been tested. Check that `shoal disks` shows one store serving and the other standing by | None has been tried. [A client dials both](../decisions/158-a-disk-with-two-addresses.md) | None yet |
 | | **Leaks** | | |
 | U10 | From reading only: a revoked machine that takes over the first store's address can pose as the volume to a process that has never heard of the revocation. The cluster's key can't be revoked, so [give each machine its own](../../docs/deploying.md#a-key-for-each-machine). Searches don't ask security modules about each file. An unseen user 0 without capabilities can move a directory that another node has just put in place of its own | None is known | None: [not reproduced](U10-revocations-and-security-modules.md) |
 | S27 | Outside the mount's PID namespace, user 0 can list the names of `trusted.` attributes without `CAP_SYS_ADMIN`, though not read them. The kernel sends the same request for both. Run the node in the machine's own namespace | [No](S27-names-of-trusted-attributes.md), except by failing root's `cp -a` | `unseen-root-lists-trusted-names` |
 | F142 | A mount that covers a file can stay on the old name, or vanish, when another node renames that file: if the file has several names, or its old directory is removed first; if the mount is read-only, isn't root's, or can see no process of the cover's namespace; or if the cover is only seconds old on a node that keeps meeting other nodes' renames and deletions. The file can then be read under its new name. Cover its directory instead | [Only](F142-mount-on-a-renamed-file.md) by making every rename wait for the nodes that have seen the file: Linux tells a node of no mount | `mount-on-a-renamed-link` |
 | F146 | On Linux 6.1, a mount within a snapshot goes if a caller with a mask is denied a directory above it, unless that mount is in the node's own namespace. There such a caller gets `ENOMEM` for `EACCES`, on any kernel. Mount it there | [Perhaps](F146-a-denial-dropped-a-mount-in-a-snapshot.md): denying the directory's permissions was tried, and let a masked file be reached. Look for the mount in every namespace | `refused-lookup-unmounts-a-foreign-mask-in-a-snapshot` |
-| G15 | A write of part of a block of a released file waits for S3, and meanwhile holds up `chmod`, `mv` and `rm` of that file on its node, and then its directory. Stage the file first | [Yes](../decisions/142-sorting-s3s-answers.md), with a new feature: store the block with its gaps noted | `waiting-for-a-released-file` |
+| G43 | `shoal copy` makes small files without regard to a Landlock ruleset, if its process entered that with `CAP_SYS_ADMIN` and without `no_new_privs`. Set `no_new_privs` | [Yes](../decisions/160-a-way-in-for-shoal-copy.md#the-ways-in): have the kernel judge a probe, as `shoal run` does | None yet |
 | | **Wrong answers** | | |
 | F110 | `IN_CLOSE_WRITE` comes when a mapped file's descriptor is closed, and not after its last store. A read lease is granted meanwhile. Unmap before closing | [None](F110-closed-while-mapped.md) that fails no other program | `closed-for-writing-while-mapped` |
 | F111 | On a mount that root didn't make, and to which its node has no path, an unseen caller can win a `rename` that another node has won too. It must be starved for a quarter of a second, while another caller finds the file by a new name. Don't move or detach such a mount | [Only](F111-rename-wins-twice.md) by refusing that file for good | `long-starved-rename-wins-twice-on-a-detached-mount` |
@@ -44,9 +48,9 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | D3 | If a running program's machine is cut off beyond `absence_timeout`, other nodes can write to its file with no `ETXTBSY`. Replace programs by `rename` | [No](D3-running-program-overwritten.md): it looks like a loss of power | `running-program-cut-off-for-too-long` |
 | D2 | After a truncation, a private mapping keeps the pages beyond the new end that it had stored to. A local file system drops them. Map the file again | Only by giving up [the hidden mount](../decisions/pages-on-a-hidden-mount.md) | `private-page-outlasts-a-truncation` |
 | U9 | If a firewall keeps the servers from a warden's port, a leader doesn't wait for a node that was stopped with its warden before that server started. Mapped pages there go stale. Let the servers reach every port of the nodes | [No](U9-warden-behind-a-firewall.md): it looks like a loss of power | `warden-behind-a-firewall-and-a-new-server` |
-| K20 | `RWF_NOAPPEND` at an end that another node has just moved can append, since its request is the same as a plain write's. That takes a caller that the node can't see, or an `io_uring` entry that is used again for the same bytes ([the cases](../../docs/differences.md#limits-of-the-platform)). Open without `O_APPEND` | Only [an error](W20-unseen-noappend.md#what-is-the-platforms), which would fail plain appends in containers too. Telling every appender of sizes would narrow it | `hidden-noappend-in-a-race`, `noappend-beside-its-twin` |
-| K321 | A lock's request doesn't say whether it counts from the end. So after an outage, an unseen `fcntl` lock can be misplaced if it begins over 64 GiB beyond the end, or [in rarer cases](../../docs/differences.md#locks). Call `fstat`, and lock from `SEEK_SET` | Only [an error](W321-lock-from-the-end.md), which would fail other locks at such offsets too | `unseen-lock-far-beyond-the-end` |
-| W25 | Until another node's `rename` or `rmdir` has returned, `getcwd` can give a former path, though a third node has seen the change by `getcwd`, by a search or through a descriptor. It [lags longer](../../docs/differences.md#files-that-are-replaced-removed-or-moved) on a node that is stuck for a lease or is itself renaming a directory, and on a user's mount with no path to the new place. Use descriptors, not that path | [No](W25-getcwd-out-of-step.md) | `working-directories-disagree` |
+| K20 | `RWF_NOAPPEND` at an end that another node has just moved can append, since its request is the same as a plain write's. That takes a caller that the node can't see, or an `io_uring` entry that is used again for the same bytes ([the cases](../../docs/internals/posix.md#hidden_noappend)). Open without `O_APPEND` | Only [an error](W20-unseen-noappend.md#what-is-the-platforms), which would fail plain appends in containers too. Telling every appender of sizes would narrow it | `hidden-noappend-in-a-race`, `noappend-beside-its-twin` |
+| K321 | A lock's request doesn't say whether it counts from the end. So after an outage, an unseen `fcntl` lock can be misplaced if it begins over 64 GiB beyond the end, or [in rarer cases](../../docs/internals/posix.md#ranges-from-seek_end). Call `fstat`, and lock from `SEEK_SET` | Only [an error](W321-lock-from-the-end.md), which would fail other locks at such offsets too | `unseen-lock-far-beyond-the-end` |
+| W25 | Until another node's `rename` or `rmdir` has returned, `getcwd` can give a former path, though a third node has seen the change by `getcwd`, by a search or through a descriptor. It [lags longer](../../docs/internals/posix.md#directories-that-move) on a node that is stuck for a lease or is itself renaming a directory, and on a user's mount with no path to the new place. Use descriptors, not that path | [No](W25-getcwd-out-of-step.md) | `working-directories-disagree` |
 | W142 | For a moment, `getcwd` can give `ENOENT` in a directory that another node exchanges. So it can in a plain rename that takes over a second, or beside a caller that is unseen or is making the old name. It lasts on a user's mount with no path to the new place. Ask again, or look the new name up | [No](W142-moved-directory-seems-removed.md) | `working-directory-gone-during-a-remote-exchange` |
 | K1 | `sendfile`, `splice` and some calls of `copy_file_range` can give zeros at the end of a file that is being changed. Use `read`. `shoal mount` says if your kernel lacks the fix | [No](K-the-kernels-own.md), but for a kernel that has the fix | `sendfile-zeros` |
 | K2 | A lock on a directory holds only within a node. Lock a file | [No](K-the-kernels-own.md) | `directory-lock` |
@@ -54,6 +58,8 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | K4 | The position after an append may lack other nodes' appends. Seek to the end. So may the size that is held against `RLIMIT_FSIZE`, for a caller outside the mount's PID namespace | [No](K-the-kernels-own.md) | `append-position` |
 | K7 | Mapped pages and ends of open files can be stale on a machine where none of Shoal's processes runs and that isn't waited for: its node, warden and sentinel were all killed; or node and warden are stopped, and it is cut off or evicted. A stop or a suspension does drop the pages of files that aren't open with `O_RDWR`, unless the node ran on after its warden had stopped, or a page was being read. [The kernel asks nobody](W23-no-time-limits.md#what-is-the-platforms). Use `read`, and stop a node's programs along with it | [No](../decisions/150-a-final-invalidation.md): Linux gives the final invalidation up at `SIGKILL`, and a dirty page needs its node | `suspended-writer-cut-off`, `mapping-killed-with-no-guard` |
 | G8 | `bench judge` once reported a wrong answer while the first store stood still for 1.5 s at a time, and the profile `killed` once failed. Both records were lost, and neither has happened again | [No cause is known](G8-three-failures-with-no-record.md). Keep the record of the next | `clients-beside-a-slow-first-store`, which passes |
+| G42 | A later `shoal copy` can miss a rewrite that kept the source file's size and `mtime`, if the copy's `ctime` has moved since: because it was tagged on the mount, or because another part or a killed run replaced one of its other names. Give `--verify` | [Only](../decisions/161-what-a-second-copy-changes.md) by keeping state between runs, or by reading every file | None yet |
+| G45 | If a proxy answers an S3 `DELETE` with status 200 and doesn't pass it on, `shoal prune` counts the object as deleted. It stays in the bucket, and no data is lost. Run `shoal prune` again once the proxy is mended | None has been tried. [Only a listing's success is checked](../decisions/142-sorting-s3s-answers.md) | None yet |
 | | **Hangs** | | |
 | F210 | If another program fills the file system beneath a store, the store stops, and the whole cluster waits. Make room, and start it again | [Only](F210-a-full-host-stopped-the-cluster.md) by allocating every grant in advance | `host-filled-by-another-program` |
 | F238 | While the file system beneath a sparse disk is full, each `ENOSPC` takes 10 s, and an `msync` of scattered stores can wait for a minute or more. Make room there, or make each disk no larger than what holds it | [Its cause isn't traced](F238-scattered-stores-wait-on-a-full-host.md) | `scattered-stores-wait-on-a-full-host` |
@@ -67,6 +73,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | H173 | From a minute after a crash, deleting many small files from a full volume has slowed to a few a second, for minutes. The likely cause is mended, but the slowing was never repeated, so that isn't proved. Wait, or add a disk | [Perhaps none is needed](H173-deleting-slows-after-a-crash.md) | `deleting-slows-after-a-crash`, `unlink-among-many-reaps` |
 | H670 | A `chown` is slow while another node keeps changing the same file, since each of its requests then costs a commit. Stop that writer first | [Perhaps](T603-slow-machine-and-long-races.md#the-trial): keep the lock through one call's requests | `chown-races-in-one-cluster` |
 | N20 | A user's `shoal tags` from the top of a large volume takes hundreds of times as long as root's. Name a small directory, or ask root | None has been tried | None: it is only slow, and no time is promised |
+| G15 | A write of part of a block of a released file waits for S3, and meanwhile holds up `chmod`, `mv` and `rm` of that file on its node, and then its directory. Stage the file first | [Yes](../decisions/142-sorting-s3s-answers.md), with a new feature: store the block with its gaps noted | `waiting-for-a-released-file` |
 | | **Errors** | | |
 | F116 | `msync` has given `EIO` beside `MADV_REMOVE` and a punched hole, until the file was closed on that node | [One cause is mended](F116-remove-beside-a-test.md), and no other is known | `remove-beside-a-punch-fails-a-sync` |
 | F420 | A process in its own user namespace can't read a snapshot unless it has the volume's root mounted. Mount that | [None is known](F408-snapshots-ignore-masks.md) that keeps masks | `rootless-sandbox-cant-read-a-snapshot` |
@@ -95,3 +102,14 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | H42 | Outside the mount's PID namespace, `mkdir` or `symlink` can get `ESTALE` for `EEXIST`, on a name that another node has renamed a symbolic link to, or by reading a directory. `stat` the name first | [None is known](H42-stale-for-exists.md) | `unseen-mkdir-after-a-links-rename` |
 | F143 | `open_by_handle_at` can give `ESTALE` for a directory while another node renames it, or one above it. Make the call again | [None has been tried](F143-handle-of-a-renamed-directory.md) | `handle-of-a-renamed-directory-is-stale` |
 | H41 | `setxattr` or `removexattr` on a directory can give `ESTALE`, if another node removes or replaces it twice during the call. Make the call again | [One was undone](H41-second-try-lost.md), since it gave a wrong answer | `tag-a-directory-that-comes-and-goes` |
+| G40 | A backup keeps both versions of a rewritten file, and exits with 1, after a repair that left no note: one by 0.3.0, one that lost nothing or was cut short, or one whose report was deleted. So it does if the file was changed just before damage made its directory unreadable. Copy back what you need, and give `--repair` | [Perhaps](../decisions/130-one-rule-for-letting-go-of-a-copy.md#what-it-costs): record repairs in the volume's state, which needs a new feature | None yet |
+| G41 | While a tree is both full and still being counted, a move or link within it can get `EDQUOT`, if the file has over 4,096 names and directories above them. Make it again once the tree is counted | [Only](F233-an-outer-quota-lifted-an-inner-one.md#many-names-and-deep-files) by a search with no bound, or by a wait that can last for hours | None yet |
+| | **Slowness** | | |
+| G22 | Every `rename` or `rmdir` of a directory waits for every mount. So one slow, idle mount made them 26 to 39 times slower than a stopped one did, though it had never seen the directory. Unmount or evict it | Yes: wait only for the mounts that may know the directory (`server/members/notices.rs`) | `slow-idle-node-holds-up-every-rename` |
+| G23 | A leader, a searching standby or a lock server that runs only a thirtieth of the time is never replaced. That cost 11 to 25 times as much as one that was stopped. Stop it | Yes: each is judged only by a timeout, and could be judged by its speed | `slow-leader-keeps-the-lead`, `slow-standby-keeps-the-searches` |
+| G24 | One store of six that was 50 ms slower raised search p99 from 38 to 195 ms, and sync p99 from 46 to 172. If it has the journal, every sync pays. List the quickest stores first, and remove a slow disk | Yes: space, merges and the journal go to a store whatever its speed | None yet |
+| G30 | A mount commits each change while it has a copy, so one idle, read-only container slowed its machine's whole mount 30 to 300 times. The status still says "Writers run free", and no metric shows it. Give `--only-fsync-saves` if programs save by `fsync` | Yes, at least for the status. It is the price of [saving at a copy's `umount`](K5-umount-beside-a-copy.md) | `container-slows-a-mount-unseen` |
+| G31 | Adding an exact tag, such as `survey=X`, to a narrow range of time and a wide box makes the search read every file's position. That was 19 times the bytes at 300,000 files, and over 70 times at 3 million. Leave that tag out, and filter the hits by `--columns` | Yes: the plan starts from the exact tag, whatever that costs | `survey-makes-a-box-read-the-archive` |
+| G33 | A read-only `open` can wait for the journal: reading 50 cached files took 81 flushes. So do 97% of the main job's retags by mount. Keep the journal's stores quick | None has been tried. It is the price of [holding up only a stopped node's own files](H623-a-stopped-node-holds-up-a-failover.md) | `opens-wait-for-the-journal` |
+| | **Tests** | | |
+| G48 | The trials of [standby stores](../decisions/156-a-store-that-fails-over.md) boot a guest kernel, and one boot in a dozen hung on a busy machine. They now run only in the soak | No cause is known. A guest that hangs is killed, and its output is kept | None yet. The trials that source `san.sh` can meet it |
