@@ -25,5 +25,5 @@ rounds, and we suspect that they queue in the OSDs. We haven't profiled it. Noth
 
 ## Faults
 
-[The manual](../../docs/ceph.md#tests) has the command. On that build and a crowded machine, that run had 210 faults, 27 of them to Ceph's daemons. No answer was wrong, no synced change was lost, and the volume checked clean. The longest
+[The manual](../../docs/internals/witnesses.md#tests-on-ceph) has the command. On that build and a crowded machine, that run had 210 faults, 27 of them to Ceph's daemons. No answer was wrong, no synced change was lost, and the volume checked clean. The longest
 time without a sync was 28 s, and the longest call took 38. [The journal](../decisions/060-fencing-on-ceph.md#the-first-runs) has earlier runs.
