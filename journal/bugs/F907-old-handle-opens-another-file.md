@@ -40,3 +40,5 @@ One generation for each start of the first store would make far fewer entries. B
 **Limit.** A rollback to a moment before `shoal upgrade` takes the feature away with it.
 
 **A test that had passed by luck.** The leader's one new draw shifts every schedule of the simulation, and `a_silent_node_gives_up_what_it_was_trimming_and_keeps_its_own_work` then missed its mark under seed 1. Every answer was right. The trace had the commit begin 18 µs after the truncation, time enough for a trimming of three steps to end first, so nothing was left to undo. The file now needs 63 steps. The seeds and the assertions are the same.
+
+**The warden's copy of an answer had generation 0.** If a node stops as it answers a `link` or a `create`, its warden sends [a copy](../../crates/fuse/src/coherence/attrs/reply_copy.rs), which is laid out by hand. With a generation other than the inode's, the kernel marks the inode bad, and each call on the open file gives `EIO`: at once after a `link`, and at the next lookup after a `create`. By reading, 0.3.0 does that only after a claim. With a generation for each leader it happened on every volume, and `a_link_succeeds_though_its_node_stops_as_it_answers` failed. The copy now has the true generation. The scenario for `create` had passed, since it never looked the name up again. It does now, and fails without the fix.

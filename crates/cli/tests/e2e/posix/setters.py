@@ -305,5 +305,7 @@ def a_create_succeeds_though_its_node_stops_as_it_answers():
     with stopped_as_it_answers(lambda: os.open("log", how, dir_fd=root), b"fuse_create_open") as opening:
         pass
     file = opening.result()
+    # A lookup must find the inode that the warden's answer made.
+    same(os.stat(f"{B}/log").st_ino, os.fstat(file).st_ino)
     os.write(file, b"first"), append(f"{A}/log", b"second")
     same(os.pread(file, 100, 0), b"firstsecond")

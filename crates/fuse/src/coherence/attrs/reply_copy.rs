@@ -16,6 +16,7 @@ use shoal_format::Timestamp;
 use shoal_node::Attr;
 
 use crate::coherence::open_files::ENDLESS;
+use crate::mount::generation;
 
 /// What surrounds the attributes in an answer.
 #[derive(Clone, Copy)]
@@ -71,16 +72,15 @@ impl Outbox {
     ///
     /// In the pipe are that time, the size's place in the answer, and the answer as `linux/fuse.h` lays it out.
     fn put(&self, request: u64, shape: Shape, attr: &Attr, block_size: u32, true_at: Instant) {
+        // With another generation, the kernel would take the file for deleted, and fail every call on it.
+        let entry = || longs(&[attr.ino.0, generation::of(attr.ino).0, 0, 0, 0]);
         let (before, after) = match shape {
             Shape::Attributes => (longs(&[0; 2]), vec![]),
-            Shape::Entry => (longs(&[attr.ino.0, 0, 0, 0, 0]), vec![]),
+            Shape::Entry => (entry(), vec![]),
             Shape::Created(handle, backing) => {
                 let mut how = FopenFlags::FOPEN_DIRECT_IO;
                 how.set(FopenFlags::FOPEN_PASSTHROUGH, backing.is_some());
-                (
-                    longs(&[attr.ino.0, 0, 0, 0, 0]),
-                    [longs(&[handle.0]), words(&[how.bits(), backing.unwrap_or(0)])].concat(),
-                )
+                (entry(), [longs(&[handle.0]), words(&[how.bits(), backing.unwrap_or(0)])].concat())
             }
         };
         let size_at = HEADER + before.len() + size_of::<u64>();
