@@ -32,3 +32,5 @@ We had feared that a page which stays locked for hours would hold up recalls. It
 **Cost.** Two lookups in a map for each such fault on a file that has had an execute bit, and one round trip after a lapse. While the program runs, the node asks again at each heartbeat. Loads wait as well as stores, in any mapping of that file on that node, since they share the pages. `read` doesn't wait, and a waiting program can be killed.
 
 **Tests.** `paused-writer-overwrites-a-program` and `paused-mapper-overwrites-a-program`. The second used to expect `ETXTBSY` from a store, which has no way to give an error. It now asks the running program for its text.
+
+**Two scenarios of `sim/pages.rs` then got `TextBusy`** from a fault, for files that nobody ran. The simulation's files have execute bits, and its stand-in for the kernel faulted without having opened them as a writer. That went unnoticed while a file was among the 4,096 that are remembered as idle, and these two have 12,000 and 24,000. The stand-in now notes the use, as a mount's `open` does. No program can get that error from a fault: a mount's handle counts as a writer for as long as it is mapped, and if the check fails even so, the mount asks the other nodes and tries again.

@@ -84,6 +84,8 @@ impl Kernel {
 
     /// Reads a small file's page, and meanwhile drops those that it is asked to. Takes their files out of `kept`.
     async fn fault(&self, node: &Client, ino: Ino, kept: &mut Vec<Ino>) -> Result<(), Error> {
+        // A mount does both as the file is opened.
+        node.node.add_use(ino, shoal_node::Use::Mapping);
         node.node.add_writable(ino);
         let mut reading = pin!(node.node.read_parts(ino, 0, 4096, FAULT));
         loop {
