@@ -18,7 +18,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F935 | If Ganesha or its mount restarts, an NFS client that held a lock file gets errors only for that file. It can overwrite another node's update of the files that the lock guarded. Lock the file that you change | [Only](F935-nfs-client-under-a-lost-lock-file.md) by failing every client's calls: it happens on ext4 too | `nfs-client-works-on-under-a-lost-lock-file` |
 | F937 | While a program on an SMB client has a file open, others there that open its name in the same way get that file, even after a node has replaced it. Their writes go to the former file. Close it first | [Not in Shoal](F937-smb-opens-a-replaced-file.md): it happens on ext4 too | `smb-opens-a-replaced-file` |
 | F939 | If Linux's SMB client is denied a rename, it still deletes the file that would have been replaced. That happens if the user may not move the file, or if a program there has the target open. So `perl -i` loses both versions. Use `mv -n`, and edit through a mount or NFS | [Not in Shoal](F939-smb-refused-rename-deleted-its-target.md): it happens on ext4 too | `smb-denied-rename-deletes-the-target`, `smb-rename-over-an-open-file-deletes-it` |
-| U18 | A copy by SMB loses empty tags, and merges keys that differ only in case. Copy through a mount | [Not in Shoal](U18-copy-by-nfs-drops-tags.md): it happens on ext4 too | `copy-by-smb-changes-tags` |
+| U18 | With `SHOAL_NFS_WITHOUT_TAGS=yes` and a Ganesha before 7, a copy by NFS loses its tags. A copy by SMB loses empty tags, and merges keys that differ only in case. Copy through a mount | [Not in Shoal](U18-copy-by-nfs-drops-tags.md): both happen on ext4 too | `copy-by-an-old-ganesha-drops-tags`, `copy-by-smb-changes-tags` |
 | K5 | `umount` of a copy of a mount returns without saving stores to mappings, and changes from before the node noticed a copy. It doesn't notice a new namespace's copy at the same place, an overlay's, nor one outside its process namespace. The mount's own `umount` saves all, if its node may use `acct`. Run `sync` on the mount first | [Only](K5-umount-beside-a-copy.md) by committing every change on every mount | `unheard-umount` |
 | K6 | While another node is using a mapped file, a direct read into it from another file system or mount can show a moment after it has returned: on other nodes, and on its own if another thread there used the same page meanwhile. It then undoes a store to a mapping, of that moment, which put back a byte's old value. Sync, close or unlock first. A read that outlasts a second and 256 more handovers of the file fails the next sync, but is lost unseen if it ends in the [microsecond](../../docs/internals/coherence.md#direct-reads-into-a-mapping) when its page is let go | No. [No daemon can keep both](L600-watches-that-end.md) the read and the store, and an error would fail programs that lose nothing | `direct-read-shows-late`, `direct-read-undoes-a-store` |
 | T951 | If the store or every server stands still for most of a lease, a mount with many dirty pages has a second to drop them. On a machine that is far overloaded it may fail to, and is then ended, with its unsynced stores. Raise `lease` there | [No](T951-a-stall-ended-a-busy-mount.md): with no leader to ask, the pages would go stale | `store-stall-ends-a-busy-mount` |

@@ -1,7 +1,7 @@
 //! Sorts S3's answers, by the error codes of its API reference. Every request goes through here.
 //!
 //! A status alone proves nothing, since a proxy or a load balancer may have sent it. So an object is missing only if S3's own
-//! code says so, and a listing counts only if it is one.
+//! code says so, a listing counts only if it is one, and an upload or a deletion only if its answer has no page.
 
 use std::error::Error;
 use std::fmt;
@@ -148,16 +148,17 @@ impl HttpService for Sorting {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut query = url::form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
         let is_listing = query.any(|(name, _)| name == "list-type" || name == "versions");
+        let is_change = matches!(request.method().as_str(), "PUT" | "DELETE");
         let answer = self.0.execute(request).await?;
-        if answer.status().is_success() && !is_listing {
+        if answer.status().is_success() && !is_listing && !is_change {
             return Ok(answer);
         }
         let (head, body) = answer.into_parts();
         let body = body.bytes().await?;
-        let verdict = if head.status.is_success() {
-            check_listing(&body)
-        } else {
-            Err(Failure::of_answer(head.status.as_u16(), &body))
+        let verdict = match head.status.is_success() {
+            true if is_listing => check_listing(&body),
+            true if body.trim_ascii().is_empty() => Ok(()),
+            _ => Err(Failure::of_answer(head.status.as_u16(), &body)),
         };
         verdict.map_err(|failure| HttpError::new(HttpErrorKind::Unknown, failure))?;
         Ok(HttpResponse::from_parts(head, body.into()))

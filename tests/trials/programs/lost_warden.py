@@ -31,10 +31,13 @@ def overwrite_and_look():
     ctypes.CDLL(None).write(into, ctypes.c_void_p(address), 3), os.close(into)
 
 
-time.sleep(0.2)  # For the warden to hear of the pages.
 if how == "at-once":
     how = "kill"
 else:
+    # A warden drops clean pages as it is stopped. Where the leader or the sentinel is on trial, the page must outlast that.
+    if not (how == "cut" or (how == "kill" and sys.argv[6:])):
+        os.kill(pids[1], signal.SIGSTOP), time.sleep(0.2)
+        assert view[:] == b"old"
     [os.kill(pid, signal.SIGSTOP) for pid in pids], time.sleep(0.2)
 if how == "cut":
     firewall.communicate(f"table ip cut {{ chain input {{ type filter hook input priority 0; tcp dport {{ {ports} }} drop; }}; }}")

@@ -15,7 +15,6 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -46,8 +45,8 @@ pub struct Place {
     node: u32,
     may_fill: bool,
     pub platform: Platform,
-    /// How many writes to [`Kind::Mapped`] have begun through this mount, and how many have ended.
-    own_writes: [AtomicU64; 2],
+    /// For each [`Kind::Mapped`], how many writes have begun through this mount, and how many have ended.
+    own_writes: Mutex<HashMap<Register, (u64, u64)>>,
     mappings: Mutex<HashMap<Register, Arc<(File, MmapRaw)>>>,
 }
 
@@ -168,9 +167,10 @@ impl Place {
             }
             // As on any file system, a load can see half of a `write` by its own machine. Another node's takes the page away first.
             Kind::Mapped | Kind::Stored => loop {
-                let ([begun, ended], len) = (&self.own_writes, register_bytes(register));
-                let (ended, value) = (ended.load(SeqCst), unspell(&self.read_mapped(register)?, len));
-                if value.is_ok() || begun.load(SeqCst) == ended {
+                let own_writes = || self.own_writes.lock().get(&register).copied().unwrap_or_default();
+                let (_, ended) = own_writes();
+                let value = unspell(&self.read_mapped(register)?, register_bytes(register));
+                if value.is_ok() || own_writes().0 == ended {
                     return value;
                 }
                 std::thread::sleep(Duration::from_millis(1));
@@ -228,10 +228,10 @@ impl Place {
         match register.kind {
             Kind::Data | Kind::Counter => self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0),
             Kind::Mapped => {
-                let (file, [begun, ended]) = (self.file(&path, OFlags::WRONLY)?, &self.own_writes);
-                begun.fetch_add(1, SeqCst);
+                let file = self.file(&path, OFlags::WRONLY)?;
+                self.own_writes.lock().entry(register).or_default().0 += 1;
                 let written = file.write_all_at(&contents(), 0);
-                ended.fetch_add(1, SeqCst);
+                self.own_writes.lock().entry(register).or_default().1 += 1;
                 written
             }
             // The first value makes the file.

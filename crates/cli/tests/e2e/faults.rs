@@ -13,6 +13,8 @@ fn no_promise_breaks_under_load_and_faults() {
     let report = scratch.json(&format!("shoal bench faults --dir D --nodes 6 --secs 30 --json{flags}"));
     assert_eq!((&report["wrong_answers"], &report["lost_synced"]), (&0.into(), &0.into()));
     assert!(report["check_clean"] == true && report["max_stall_s"].is_number(), "{report}");
+    // The judge excuses a mount that has no block device, but on this machine each must have one.
+    assert_eq!(report["mappings_refused"], 0, "{report}");
     for harm in ["Kill", "Pause", "Cut"] {
         assert!(report["faults"].as_object().unwrap().keys().any(|kind| kind.starts_with(harm)), "{report}");
     }
