@@ -1,7 +1,7 @@
 # H101: a deletion on a full volume waited for a compaction that was held
 
 **How it showed.** An independent tester of full volumes filled one with files of 64 long tags, while compaction was held by `SIGUSR2`. Some deletions, each with a sync, then took 10 or 20 s. With two nodes all did.
-The [documents](../../docs/differences.md#space) say that a hold gives way to a deletion.
+The [documents](../../docs/internals/posix.md#space) say that a hold gives way to a deletion.
 
 **The cause.** `get_space_now` first asks for an ordinary grant for its log. The leader doesn't take that for a deletion, so the hold stays.
 But `is_room_coming` counts the space of the held chunks, so the leader waited out `PATIENCE` (`server/space/grants.rs`). Only then did the node ask for the reserve, which it got at once.

@@ -49,7 +49,7 @@ A node that has its lease isn't affected, since its recall waits for the drop.
 
 A daemon that kept nothing in the kernel could prevent it, so it isn't the platform's, and stayed listed as ours. [108](108-a-mode-that-the-kernel-is-seen-to-have.md) has since mended it.
 
-**Flipped bits in both copies of the last batch** ([damage.md](../../docs/troubleshooting.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
+**Flipped bits in both copies of the last batch** ([damage.md](../../docs/internals/damage.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
 Comparing the copies doesn't do: a power loss can tear each in a different place, and refusing that would keep a sound volume from starting. It has since been [mended](110-rot-or-a-torn-write.md).
 
 ## Whether this kernel has the fix for `sendfile`

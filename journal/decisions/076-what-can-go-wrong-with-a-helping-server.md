@@ -2,7 +2,7 @@
 
 ## The problem
 
-A helping server writes the main tree and the index, so its failures can cost more than a node's. [The promise](../../docs/guarantees.md#a-helping-server-costs-seconds-and-never-a-block)
+A helping server writes the main tree and the index, so its failures can cost more than a node's. [The promise](../../docs/internals/promises.md#a-helping-server-costs-seconds-and-never-a-block)
 is that they cost seconds, and never a block. The usual seeds of the simulation seldom strike within a job's few milliseconds, and no fault of a machine makes a server return a wrong result.
 
 ## How it is tested

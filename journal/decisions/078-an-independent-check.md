@@ -105,7 +105,7 @@ A commit needs free space in pieces of 260 KiB, and files also take the large pi
 At one refusal the pool had 179 MB in 1,927 pieces, of which 13 MB were large, and those were the reserve's. A build from before shards did the same within 130 s with no faults, so it is old.
 
 **It is not mended,** because the allocator was not to be changed in the last minutes. Two ways are open, and neither was built: let files take fragments first once large pieces are scarce,
-or let any commit use small pieces, as a deletion on a full volume does. [posix.md](../../docs/differences.md#space) stated the limit. [Entry 109](109-space-in-fragments.md) has since removed it.
+or let any commit use small pieces, as a deletion on a full volume does. [posix.md](../../docs/internals/posix.md#space) stated the limit. [Entry 109](109-space-in-fragments.md) has since removed it.
 
 ## What it doesn't cover
 

@@ -29,7 +29,7 @@ Before that, the copies are combined. That is always safe: a batch that was neve
 
 ## What is left
 
-- Damage that wipes out marks is what a loss of power leaves. [damage.md](../../docs/troubleshooting.md#limits) lists it.
+- Damage that wipes out marks is what a loss of power leaves. [damage.md](../../docs/internals/damage.md#limits) lists it.
 - A sound volume could be refused if a client sent the *same* write again after its store lost power, power was lost again, and the two tears left both ends of one frame but not its middle, the same frame in both copies,
   with all the rest written, and the leader then died too. A disk that writes 512 bytes whole can't do that. It would be a refusal, and no loss.
 

@@ -19,7 +19,7 @@ An operation can now say which keys come after its own (`transact_among`). If it
 128 such clusters are under way at a time (`node/fs/bulk.rs`). There is no new message, and the leader is unchanged.
 
 93 turned this down because it writes without the kernel's checks. The rule that answers that: **the mount only ever says yes.** Whatever it can't show to be allowed goes back to `shoal tag`, which makes the usual calls.
-So links, directories, covered names, read-only mounts and security labels need no second set of rules, and every error is still the kernel's ([security.md](../../docs/security.md#tags-in-bulk)).
+So links, directories, covered names, read-only mounts and security labels need no second set of rules, and every error is still the kernel's ([security.md](../../docs/internals/security.md#tags-in-bulk)).
 A file whose attributes the kernel has cached goes back too, or it would show the old `ctime`.
 
 ## Measured

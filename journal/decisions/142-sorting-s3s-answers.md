@@ -29,3 +29,8 @@ Linux takes the inode's lock before it sends a write, and `chmod`, `rename` and 
 | Stage at each `open` for writing | It brings back F704 for Ganesha, stages a terabyte for one append, and misses a file that is released while open |
 | Answer first, and finish in memory | The node couldn't give the inode up until S3 answers, so other nodes would wait instead |
 | **Store the sector with its gaps noted** | The one that works. A field of the inode lists the bytes of stored sectors that are still the replica's. Writes subtract from it, reads lay the chunk over it, and staging fills it. An older node would read zeros there, so it needs a feature, a way for a transaction to know that it is on, and tests in the simulation |
+
+## A page in place of an empty answer
+
+[A check of the tests](171-check-of-the-tests-that-changed.md) found that the mock's proxy had lost its `ETag`. With one, its page passed for an upload, and `release` then failed at reading the object back.
+S3 answers an upload and a deletion with no body, so a success that has one now counts as a passing error.

@@ -62,3 +62,7 @@ One of them is U9's expected failure. It will probably pass now, though U9 is st
 | Only the trial and the manual changed | G16 |
 
 What is left of D1, F142 and K7 has new trials, which are expected to fail. The trials that came from the independent test of 0.3.0 matched their originals at `23ed53b1`, apart from the paths of what they source.
+
+## What was done about it
+
+Patches 1 to 5 and 7 were applied, and the product was mended for the proxy's page. Patch 6 was declined: a second build of the Python package would add over a minute to the gate, and the tests of Python's exit matter most on the build that ships. The same code runs with assertions in every mount's tests.

@@ -65,7 +65,7 @@ Since format 7 and protocol 9, [these bugs](../README.md#bugs) were mended, at [
 - The kernel no longer caches names or attributes, and the setting `kernel_cache_time` is gone: take it out of any configuration. Mounts are slower for it.
 - A mount that `sync` and `syncfs` can't reach [commits each change](../../docs/differences.md#syncing), unless it is given `--only-fsync-saves`.
 - `shoal mount` has `--ro`, `--nosuid`, `--nodev` and `--noexec`, which hold for every copy. `mount -t shoal` fails if another mount is at its place.
-- A dead mount is [replaced](../../docs/getting-started.md#mounts) without uncovering a directory that can be written. A user's needs user namespaces for that.
+- A dead mount is [replaced](../../docs/getting-started.md) without uncovering a directory that can be written. A user's needs user namespaces for that.
 - Changes are judged as they are made: a race with another node can no longer leave a set-ID bit, delete another's file in a sticky directory, or let two renames of one name succeed.
 - Searches are exact beside their own node's commits and fences, beside very deep trees, and in `shoal tags`. Under a backlog they are answered or refused, and no user's can stall a mount.
 - Python's `Mount` keeps to the directory that it opened. `Node` follows each path afresh, and gives no `ESTALE` for a name that is being replaced.
@@ -106,7 +106,7 @@ Since format 7 and protocol 9, [these bugs](../README.md#bugs) were mended, at [
 - Deleting a large file no longer stops writers or a failover while its space is discarded.
 - The leader finds and mends a damaged page of the free tree by itself.
 - An append no longer gets `EINTR` after an outage of the servers or stores.
-- A user who holds too many files or directories open is the only one refused. Each mount has one more small process, its [sentinel](../../docs/getting-started.md#mounts).
+- A user who holds too many files or directories open is the only one refused. Each mount has one more small process, its [sentinel](../../docs/getting-started.md).
 - `getcwd` and `..` follow another node's rename of a directory, which now waits for every node that may have it.
 - A program that is running on one node can't be overwritten from another (`ETXTBSY`), whatever its mode, nor by the library or under `shoal run`.
 - `getcwd` fails in a directory that another node has removed. `rmdir` waits for the other nodes, as a directory's `rename` does.
@@ -118,12 +118,12 @@ Since format 7 and protocol 9, [these bugs](../README.md#bugs) were mended, at [
 
 Since format 6 and protocol 8:
 
-- Rot in the journal's last batch is [told from a torn write](../../docs/troubleshooting.md#the-journals-last-batch). A store with one old or missing file doesn't start.
-- Free space is used [however it is scattered](../../docs/differences.md#space), and a full volume loses no store to a mapping.
+- Rot in the journal's last batch is [told from a torn write](../../docs/internals/damage.md#the-journals-last-batch). A store with one old or missing file doesn't start.
+- Free space is used [however it is scattered](../../docs/internals/posix.md#space), and a full volume loses no store to a mapping.
 - Several races that showed an old size, mode or name are mended. [Some remain](../../docs/known-issues.md).
 - An append now holds up the file's readers until every kernel has its size.
 - A `seekdir` that can't be exact fails.
-- `shoal tag set` and `rm` [work in bulk](../../docs/search.md#tagging-what-a-search-found).
+- `shoal tag set` and `rm` [work in bulk](../../docs/search.md).
 - Standbys answer searches when the leader is busy. They can also [grant the locks](../../docs/internals/architecture.md#spreading-the-locks), which is off by default.
 - A standby that answers searches takes over sooner, and thousands of nodes can join at once.
 - `find`, and reading NetCDF files, are faster on what another node wrote.

@@ -5,6 +5,7 @@
 
 use std::io::{self, Write};
 use std::sync::{Condvar, Mutex};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use shoal_env::{RealHost, Threads};
@@ -22,6 +23,8 @@ struct Queue {
     written: u64,
     is_stalled: bool,
     dropped: u64,
+    /// The thread that is ending the process. No other may log any more.
+    last_speaker: Option<ThreadId>,
 }
 
 static QUEUE: Mutex<Queue> = Mutex::new(Queue {
@@ -31,6 +34,7 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     written: 0,
     is_stalled: false,
     dropped: 0,
+    last_speaker: None,
 });
 static CHANGED: Condvar = Condvar::new();
 
@@ -57,9 +61,10 @@ pub fn start() -> io::Result<()> {
     Ok(())
 }
 
-/// Before the process ends.
+/// Before the process ends. Other threads' later lines are dropped, since `shoal up` and `--background` take the last for the reason.
 pub fn drain() {
-    let (queue, patience) = (QUEUE.lock().unwrap(), Duration::from_secs(2));
+    let (mut queue, patience) = (QUEUE.lock().unwrap(), Duration::from_secs(2));
+    queue.last_speaker = Some(std::thread::current().id());
     drop(CHANGED.wait_timeout_while(queue, patience, |queue| queue.written < queue.queued));
 }
 
@@ -68,6 +73,9 @@ pub struct Writer;
 impl Write for Writer {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = QUEUE.lock().unwrap();
+        if queue.last_speaker.is_some_and(|it| it != std::thread::current().id()) {
+            return Ok(line.len());
+        }
         if !queue.has_thread {
             drop(queue);
             return io::stderr().write_all(line).map(|()| line.len());

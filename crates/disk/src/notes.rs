@@ -2,7 +2,7 @@
 //!
 //! Whatever a leader makes durable says how far each disk had come with the writes that it depends on. A batch of
 //! the journal says so itself; a superblock is preceded by a [`Note`] on every disk. A disk that hasn't reached
-//! what any of these says of it is old. `server/journal/notes.rs` writes them, and `docs/guarantees.md` has the argument.
+//! what any of these says of it is old. `server/journal/notes.rs` writes them, and `docs/internals/promises.md` has the argument.
 //!
 //! Invariant: a note or a batch tells only of what was durable before it was written. So all that is whole can be
 //! believed, whoever wrote it, and even while a leader is at work. Nothing is written here.

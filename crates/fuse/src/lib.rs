@@ -1,10 +1,10 @@
 //! A node as a mounted file system.
 //!
-//! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
+//! Each request (`dispatch`) becomes a call on the node, or a few (`ops`).
 //!
 //! The kernel checks permissions, and asks for names and attributes each time that it needs them, but for those that it is lent (`coherence/attrs/timeouts.rs`).
 //! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
-//! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
+//! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl`, which tells us who asks.
 
 mod bypass;
 mod caller;

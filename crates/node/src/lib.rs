@@ -1,6 +1,6 @@
 //! A node: one machine's way into a volume.
 //!
-//! A file operation (`fs`) is a function over items, run as a transaction (`txn`) under the node's
+//! A file operation (`ops`) is a function over items, run as a transaction (`txn`) under the node's
 //! one mutex. If it lacks a lock (`locks`), an item (`items/fill`) or space (`space`), it stops, that is
 //! fetched, and it runs again. What it changes joins the open set (`items/changes`), which `commit` freezes
 //! and writes while operations go on. Searches (`search`) take no locks at all.

@@ -1,7 +1,7 @@
 //! What a leader notes only for operators: why a node was fenced, or writers were slowed.
 //! Nothing is decided by it, and it ends with the term.
 //!
-//! Each line of the log has an `event`, which scripts may rely on. `docs/monitoring.md` lists them.
+//! Each line of the log has an `event`, which scripts may rely on. `docs/internals/events.md` lists them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The wrong answers that Linux gives by itself, on any FUSE file system (docs/differences.md, "Limits of the platform").
+"""The wrong answers that Linux gives by itself, on any FUSE file system (docs/internals/posix.md, "Limits of the platform").
 
     limits.py MOUNT_A PID_A MOUNT_B PID_B [CASE ...]
 
