@@ -56,7 +56,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | K2 | A lock on a directory holds only within a node. Lock a file | [No](K-the-kernels-own.md) | `directory-lock` |
 | K3 | `FIONREAD` is wrong on a node without a lease, and can differ between nodes during an append. So can the size that is held against `RLIMIT_FSIZE` during a truncation, which gives `EFBIG`. `FIONREAD` stays wrong after an outage if the node has [no way to the file](../../docs/internals/coherence.md#the-end-of-a-growing-file). Use `fstat` | [No](K-the-kernels-own.md) | `unasked-size`, `sizes-out-of-step` |
 | K4 | The position after an append may lack other nodes' appends. Seek to the end. So may the size that is held against `RLIMIT_FSIZE`, for a caller outside the mount's PID namespace | [No](K-the-kernels-own.md) | `append-position` |
-| K7 | Mapped pages and ends of open files can be stale on a machine where none of Shoal's processes runs and that isn't waited for: its node, warden and sentinel were all killed; or node and warden are stopped, and it is cut off or evicted. A stop or a suspension does drop the pages of files that aren't open with `O_RDWR`, unless the node ran on after its warden had stopped, or a page was being read. [The kernel asks nobody](W23-no-time-limits.md#what-is-the-platforms). Use `read`, and stop a node's programs along with it | [No](../decisions/150-a-final-invalidation.md): Linux gives the final invalidation up at `SIGKILL`, and a dirty page needs its node | `suspended-writer-cut-off`, `mapping-killed-with-no-guard` |
+| K7 | Mapped pages and ends of open files can be stale on a machine where none of Shoal's processes runs and that isn't waited for: its node, warden and sentinel were all killed; or node and warden are stopped, and it is cut off or evicted. A stop or a suspension does drop the pages of files that aren't open with `O_RDWR`, unless the node ran on after its warden had stopped, or a page was being read, or the file's first page had only just been loaded. [The kernel asks nobody](W23-no-time-limits.md#what-is-the-platforms). Use `read`, and stop a node's programs along with it | [No](../decisions/150-a-final-invalidation.md): Linux gives the final invalidation up at `SIGKILL`, and a dirty page needs its node | `suspended-and-cut-off`, `mapping-with-no-guard`, `suspended-writer-cut-off`, `mapping-killed-with-no-guard` |
 | G8 | `bench judge` once reported a wrong answer while the first store stood still for 1.5 s at a time, and the profile `killed` once failed. Both records were lost, and neither has happened again | [No cause is known](G8-three-failures-with-no-record.md). Keep the record of the next | `clients-beside-a-slow-first-store`, which passes |
 | G42 | A later `shoal copy` can miss a rewrite that kept the source file's size and `mtime`, if the copy's `ctime` has moved since: because it was tagged on the mount, or because another part or a killed run replaced one of its other names. Give `--verify` | [Only](../decisions/161-what-a-second-copy-changes.md) by keeping state between runs, or by reading every file | None yet |
 | G45 | If a proxy answers an S3 `DELETE` with success and an empty body, and doesn't pass it on, `shoal prune` counts the object as deleted. It stays in the bucket, and no data is lost. Run `shoal prune` again once the proxy is mended | None has been tried. [Only an answer with a page is noticed](../decisions/142-sorting-s3s-answers.md) | None yet |

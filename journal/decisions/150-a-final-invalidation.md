@@ -14,7 +14,10 @@
 | One list of 256 slots, as in the prototype | Too few for 1,792 files, and too many for 240 mounts on one machine, since `fs.aio-max-nr` is 65,536 for all. Lists are added as needed, from 16 slots to 512 |
 | Pages that could be stored to, too | No. A dirty one waits for a write-back, which the stopped node can't answer, and would hold up every slot after it |
 
-**What it mends.** `suspended-and-cut-off` and `suspended-with-many-mappings-and-cut-off` pass. So does `mapping-with-no-guard`, but only because that trial stops the processes before it kills them.
+**What it mends.** A page that was loaded a moment before the stop is dropped (`suspended-with-many-mappings-and-cut-off`).
+
+**We first took K7's own two trials for mended, and that was wrong.** We had added a pause of 0.2 s to them. [A check of the tests](171-check-of-the-tests-that-changed.md) took it out, and `suspended-and-cut-off` and `mapping-with-no-guard` then each failed 9 runs of 12, on a crowded machine.
+The node gives a file's first page before the warden has armed a call for it. To close that, the first fault of each file would have to wait for the warden. That hasn't been tried, and both trials are expected to fail again.
 
 **What is left** of K7, with a trial for each of the first two:
 

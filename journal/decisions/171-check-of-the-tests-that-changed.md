@@ -66,3 +66,5 @@ What is left of D1, F142 and K7 has new trials, which are expected to fail. The 
 ## What was done about it
 
 Patches 1 to 5 and 7 were applied, and the product was mended for the proxy's page. Patch 6 was declined: a second build of the Python package would add over a minute to the gate, and the tests of Python's exit matter most on the build that ships. The same code runs with assertions in every mount's tests.
+
+Without their pause, K7's two trials failed 18 runs of 24, so they are listed as open again.

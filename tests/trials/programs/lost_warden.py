@@ -31,6 +31,8 @@ def overwrite_and_look():
     ctypes.CDLL(None).write(into, ctypes.c_void_p(address), 3), os.close(into)
 
 
+# The warden hears of a page only a moment after it is loaded.
+time.sleep(float(os.environ.get("SETTLE", 0)))
 if how == "at-once":
     how = "kill"
 else:
