@@ -34,3 +34,5 @@ Linux takes the inode's lock before it sends a write, and `chmod`, `rename` and 
 
 [A check of the tests](171-check-of-the-tests-that-changed.md) found that the mock's proxy had lost its `ETag`. With one, its page passed for an upload, and `release` then failed at reading the object back.
 S3 answers an upload and a deletion with no body, so a success that has one now counts as a passing error.
+
+The mock answered a single deletion as S3 answers a bulk one. It now gives 204 with no body, as S3's reference says.
