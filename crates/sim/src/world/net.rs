@@ -333,7 +333,9 @@ impl AsyncWrite for End {
         let (world, pipe) = (&self.process.world, &self.outgoing);
         let flow = &mut *pipe.flow.lock();
         if flow.refused_from.is_some_and(|time| time <= world.now()) {
-            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+            // No reset crosses a partition, so there the writer can only have given up by itself.
+            let is_cut = world.now() < world.cut_until(self.incoming.route);
+            return Poll::Ready(Err(if is_cut { ErrorKind::TimedOut } else { ErrorKind::BrokenPipe }.into()));
         }
         if flow.bytes >= WINDOW || !self.process.lives_to_send() {
             pipe.writer.register(context.waker());
