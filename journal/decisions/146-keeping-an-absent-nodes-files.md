@@ -32,10 +32,18 @@ The list is dropped when the node is evicted, or once it has *ended*:
 
 A file is kept only for `absence_timeout` if it was opened in the last two seconds before the silence, *and* another node deletes it, *and* it was opened by the library, for writing only, or in the middle of a long walk. To close that, each `open` would have to wait for the journal.
 
+A program that links the library also has only `absence_timeout` if a firewall resets its connection and then keeps it cut off. The leader can't tell that reset from its kernel's.
+
 ## The cost
 
 - A machine that never returns keeps those files' space until it is evicted. `shoal status` names it. The figure beside it is the size of all nameless files, which the totals have already, so it includes those that live nodes have open.
 - A file that such a node had open can't be moved off a disk, or released, until then.
 - A node writes one small record a second at most while its long-lived files change, and one with each commit that has a new open orphan.
+
+## What the full suite then found
+
+- **The simulator sent a reset through a partition.** In `they_are_freed_once_it_has_mounted_again_or_is_evicted` the leader got `BrokenPipe` 10 ms after the node had been cut off and lost power. It took the process for ended, and freed the files. No reset can cross a cut, so such a write now fails with `TimedOut`. It fails at the same moment as before, and no draw or timer has changed.
+- `sim/space.rs` expected a machine without power to lose its open file. Under one seed a reset happened to arrive, and under the next none did. It now cuts the machine off, sees the file kept, and evicts.
+- `a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does` waited for the time to run out. An evicted node exits, and this one must come back. So the test sees the files kept, and frees them by a second mount in the node's name.
 
 **Tests.** `sim/absences.rs`; `unnamed-file-of-a-silent-machine`, `absent-machines-files-outlast-a-failover`.

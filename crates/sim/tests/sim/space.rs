@@ -6,7 +6,7 @@ use shoal_sim::model::Op;
 use super::*;
 
 #[test]
-fn a_file_unlinked_while_open_elsewhere_lives_until_that_node_dies() {
+fn a_file_unlinked_while_open_elsewhere_lives_until_that_node_is_evicted() {
     for unlinker_dies_first in [false, true] {
         play(0..3, small(), async |cluster, [unlinker, opener, third]| {
             let ino = tagged_file(&unlinker, "file").await;
@@ -23,8 +23,16 @@ fn a_file_unlinked_while_open_elsewhere_lives_until_that_node_dies() {
             assert_eq!(cluster.world.count(Mark::OrphansSwept), u64::from(unlinker_dies_first));
             assert_eq!((cluster.world.count(Mark::OrphanReaped), cluster.check().await.data_bytes), (0, MIB));
 
+            // Or a reset might tell the leader that its process has ended.
+            sever(cluster, opener.process.machine, cluster.servers());
             opener.process.strike(Blow::PowerLoss);
             cluster.world.sleep(60 * SECOND).await;
+            assert_eq!((cluster.world.count(Mark::OrphanReaped), cluster.check().await.data_bytes), (0, MIB));
+
+            let status = cluster.status().await.unwrap();
+            let [absent] = &status.absent.0[..] else { panic!("{:?} are absent", status.absent) };
+            cluster.order(shoal_format::wire::Order::Evict(absent.incarnation)).await.unwrap();
+            cluster.world.sleep(12 * SECOND).await;
             for node in [&unlinker, &third].into_iter().filter(|node| node.process.is_alive()) {
                 node.sync().await.unwrap();
             }

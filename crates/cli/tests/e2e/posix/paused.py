@@ -8,6 +8,7 @@ import select
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from cluster import *
@@ -339,7 +340,17 @@ def a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does():
         os.unlink(f"{there}/theirs")
         # The files are kept for as long as the warden is heard.
         os.kill(warden := int(subprocess.check_output(["pgrep", "-P", str(pid)])), signal.SIGSTOP)
+        # Those that it left nameless itself then outlast `absence_timeout`.
+        time.sleep(10)
+        kept = status()
+        same([node["name"] for node in kept["absent"]], ["node-0"])
+        assert kept["inodes"] >= inodes - 1, kept["inodes"]
+        # A mount in its name frees them as an eviction would, but lets it come back.
+        os.mkdir("again")
+        flags = "--name", "node-0", "--background", "--config", "D/shoal.toml", "--log-file", "again.log"
+        again = os.pidfd_open(int(shoal("mount", "again", *flags)))
         eventually(lambda: status()["inodes"] == inodes - 3)
+        subprocess.run(["umount", "again"], check=True), select.select([again], [], [])
         os.kill(warden, signal.SIGCONT), os.kill(pid, signal.SIGCONT)
 
     Child(free).result()
