@@ -45,5 +45,6 @@ A program that links the library also has only `absence_timeout` if a firewall r
 - **The simulator sent a reset through a partition.** In `they_are_freed_once_it_has_mounted_again_or_is_evicted` the leader got `BrokenPipe` 10 ms after the node had been cut off and lost power. It took the process for ended, and freed the files. No reset can cross a cut, so such a write now fails with `TimedOut`. It fails at the same moment as before, and no draw or timer has changed.
 - `sim/space.rs` expected a machine without power to lose its open file. Under one seed a reset happened to arrive, and under the next none did. It now cuts the machine off, sees the file kept, and evicts.
 - `a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does` waited for the time to run out. An evicted node exits, and this one must come back. So the test sees the files kept, and frees them by a second mount in the node's name.
+- `a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another` needed a commit to beat the relabelling. Once the draws had shifted, the commit came 0.6 ms late, and nothing was left to adopt. A paused node now holds one of the files until the mover is dead.
 
 **Tests.** `sim/absences.rs`; `unnamed-file-of-a-silent-machine`, `absent-machines-files-outlast-a-failover`.

@@ -112,8 +112,12 @@ fn a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another() {
     unjudged(small(), async |cluster, [one, other], dir| {
         one.change_quota(Subject::Tree(dir), files(500)).await.unwrap();
         let moved = directory(&one, Ino::ROOT, "moved").await;
-        create(&one, directory(&one, moved, "inner").await, 0..1200).await.unwrap();
+        let inner = directory(&one, moved, "inner").await;
+        create(&one, inner, 0..1200).await.unwrap();
         one.sync().await.unwrap();
+        // A paused node holds the last file's lock, so the mover can't finish relabelling before it commits.
+        other.lookup(inner, b"1199").await.unwrap();
+        cluster.process(Machine::Node(1)).strike(Blow::Pause(LONG));
         one.rename_as(
             [shoal_node::Actor::ROOT; 2],
             (Ino::ROOT, b"moved"),
@@ -125,6 +129,7 @@ fn a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another() {
         .unwrap();
         one.sync().await.unwrap();
         cluster.process(Machine::Node(0)).strike(Blow::Kill);
+        cluster.process(Machine::Node(1)).relieve();
         let du = async || other.du(dir, Caller::ROOT).await.unwrap()[&0];
         assert_eq!(du().await, Amount { files: 1200, directories: 3, bytes: 0 });
 
