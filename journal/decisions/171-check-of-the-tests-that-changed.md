@@ -68,3 +68,5 @@ What is left of D1, F142 and K7 has new trials, which are expected to fail. The 
 Patches 1 to 5 and 7 were applied, and the product was mended for the proxy's page. Patch 6 was declined: a second build of the Python package would add over a minute to the gate, and the tests of Python's exit matter most on the build that ships. The same code runs with assertions in every mount's tests.
 
 Without their pause, K7's two trials failed 18 runs of 24, so they are listed as open again.
+
+Four more tests changed after the gate's first run, and a second reader checked them ([146](146-keeping-an-absent-nodes-files.md) has the causes). Each keeps its assertions, and two now also assert that an absent node's files are kept.
