@@ -31,7 +31,7 @@ def is_changed_in_bulk(tags, keys):
     def listed(items):
         return bytes([len(items)]) + b"".join(bytes([len(item)]) + item for item in items)
 
-    size, retag, skipped, complete = (1 << 14) - 1, 3, 5, 3
+    size, retag, retagged, complete = (1 << 14) - 1, 3, 16, 3
     send, receive = (way << 30 | size << 16 | ord("S") << 8 | number for way, number in [(1, 0xE0), (2, 0xE1)])
     ask, answers = bytes([retag, 1]) + listed(tags) + listed(keys) + b"\x0cshared/file\0", b""
     top = os.open(".", os.O_RDONLY)
@@ -40,7 +40,8 @@ def is_changed_in_bulk(tags, keys):
         while not answers.endswith(struct.pack("<IB", 1, complete)):
             fcntl.ioctl(top, receive, packet := bytearray(size))
             answers += packet[2:][: struct.unpack_from("<H", packet)[0]]
-        return struct.pack("<IBB", 2, skipped, 0) in answers
+        # The end of an answer's length, and a list of one file that was changed.
+        return bytes([0, 0, 0, retagged, 1, 1]) in answers
     except OSError as error:
         same(error.errno, errno.ENOTTY)
     finally:
