@@ -9,10 +9,13 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | | **Losses** | | |
 | F605 | A store with `--copy` takes a second path to its original, if only 0.2.0 has served that. A drill then changes the original. Upgrade first, or check each `--disk` of a copy | [No](F605-a-drill-on-the-original-itself.md): 0.2.0 left nothing that tells it from a snapshot | `drill-on-the-last-releases-directory` |
 | F606 | If an upgrade from format 7 is undone from a copy, the abandoned disk still opens for this release, without the later syncs. Delete it | [No](F606-a-replaced-disk-opened-again.md): that release kept no notes | `abandoned-upgrade-of-format-7-opens-again` |
+| F618 | Half a copy of a block device that was last served before `shoal upgrade` is taken for the volume in two cases: it is an added disk whose store starts after the volume has opened, and its original is detached or was last served by 0.2.0; or it is a full first disk that replaces its detached original under running servers. Run `shoal check --data` before you scrap the original | [None has been tried](F618-half-a-copy-was-served.md) for these two | None yet |
+| G3 | On Ceph, a claim leaves the volume's former image open if that is in another Ceph cluster. So it does in a pool that the claim's user can't read, if the copy is from before any leader of 0.4.0. Both images can then take syncs. Stop the former image's servers | [None is known](G3-two-images-both-took-syncs.md): the claim can't reach it | None yet |
 | L36 | A snapshot of a whole machine, with its state directories and under the same names, becomes the volume and takes its added disks. It can't be told from a loss of power. [Claim it as a copy](../../docs/restoring.md) before it is used | [No](L36-snapshot-takes-added-disk.md) | `snapshot-of-a-whole-machine` |
 | D30 | If a disk goes back in time together with all its witnesses' state directories, it opens without the later synced changes. [Leave the witnesses out of backups](../../docs/restoring.md#witnesses) | [No](D30-D35-limits-that-are-bugs.md) | `witnesses-go-back-with-the-disk` |
 | D31 | Witnesses that a claim left out can still open the disk that was left with them. There are then two volumes, and each lacks what is saved to the other. Stop those stores and servers | [No](D30-D35-limits-that-are-bugs.md), unless they meet a process that knows of the claim | `witnesses-left-out-of-a-claim` |
 | D1 | A file that is opened in the last two seconds before its machine falls silent may be freed if another node deletes it, once the silence outlasts `absence_timeout`. It then gives `ESTALE`. That takes an `open` by the library, for writing only, or during a walk through thousands of files | [Only](../decisions/146-keeping-an-absent-nodes-files.md#what-is-left) if every `open` waits for the journal | `file-opened-as-a-machine-falls-silent` |
+| G49 | From reading only: a program that links the library loses its open files that have no name, if a firewall resets its connection and keeps it cut off beyond `absence_timeout`. Give such a file a name | [Only](../decisions/146-keeping-an-absent-nodes-files.md) if every killed program keeps its temporary files until it is evicted | None yet |
 | L670 | Bad sectors in a middle level, beyond what parity mends, can block the root directory until a repair. That then resets directories, and moves files to `lost+found`, though their leaves are sound. Restore them from a snapshot or a backup | [No](L670-damage-in-a-middle-level.md): only the lost page said what it had changed. More copies would make it rarer | `repair-resets-what-a-middle-level-covers`, `repair-of-a-middle-level` |
 | F920 | If Samba restarts, Linux's SMB client carries on under the locks that it has lost, and can overwrite another node's update. So it does after the gateway's node has restarted, once it closes another file. Stop such programs before a restart | [Only](F920-smb-lock-retaken.md) by shutting out such a client's machine: it happens on ext4 too | `smb-lock-retaken-over-anothers-update`, `smb-another-file-revives-a-lost-lock` |
 | F935 | If Ganesha or its mount restarts, an NFS client that held a lock file gets errors only for that file. It can overwrite another node's update of the files that the lock guarded. Lock the file that you change | [Only](F935-nfs-client-under-a-lost-lock-file.md) by failing every client's calls: it happens on ext4 too | `nfs-client-works-on-under-a-lost-lock-file` |
@@ -39,6 +42,7 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | F115 | An unseen caller's lock from the end of a file that its node last saw empty covers the whole file. Lock from `SEEK_SET` | Only [an error](F115-unseen-unlock-refused.md), which fails plain locks too | `unseen-unlock-is-refused` |
 | F112 | A mount can vanish if another node exchanges a directory above it with one that has a mount too, or with any if it is outside the node's mount namespace. Rarely it does in other exchanges, while files are made in the parent. Such a mount can also vanish in a plain rename that takes over a second, or beside a caller that is unseen or is making the old name. Beneath the node's own mounts that caller gets `EINTR` instead. Mount it again | [None is known](F112-mount-beneath-a-renamed-directory.md) | `mounts-beneath-both-exchanged-directories`, `mount-vanishes-in-an-exchange-beside-a-writer` |
 | W670 | `shoal release` doesn't refuse a file that is mapped for writing on its node if no page has been touched yet. Later stores are kept. Leave the file out | [No](W670-release-of-a-mapped-file.md): Linux tells the node of no `mmap` | `release-of-an-untouched-mapping` |
+| F907 | An old NFS file handle can open another file if the disks go back, with their witnesses, to a moment before `shoal upgrade`. Mount again on the clients | [No](F907-old-handle-opens-another-file.md): the rollback takes the feature away | None yet |
 | F909 | By SMB, a listing is cut short with no error if the gateway's node dies meanwhile. While any client has a file open, `stat` misses another node's change of its `mtime`. Run `rsync --delete` on a mount | [Both are Samba's own](F909-smb-listings-and-times.md): they happen on ext4 too | `smb-listing-cut-short-by-a-dead-mount`, `smb-gives-an-old-mtime` |
 | F933 | An SMB client's `flock` ends when another program on that client opens the file in the same way, and closes it. Use `lockf` | [Not in Shoal](F933-smb-flock-ends-at-anothers-close.md): it happens on ext4 too | `smb-flock-ends-at-anothers-close` |
 | F934 | An NFS client's exclusive lock on a range stays shared for nodes, if it had that lock before and lowered it along with a larger range. Unlock first | [Not in Shoal](F934-nfs-lock-stays-shared.md): it happens on ext4 too | `nfs-lock-stays-shared` |

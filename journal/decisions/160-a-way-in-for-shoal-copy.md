@@ -52,7 +52,7 @@ Reading ahead, and sorting each run of names, were there from the first measurem
 
 The node took 29 to 33 µs of processor for a file, 60% of it in the batches' threads, and a quarter of all samples were in the scheduler. I took that for three batches passing
 the mutex back and forth, and let only one full batch be under way. With 400,000 files, on another such machine, that made 39,931, 40,212 and 39,978 a second, which is 3.6 to 4.9 times `tar` there.
-So the guess was wrong, or the overlap of sending and working was worth more. It was dropped. The change was to have `ask_in_turn` take all three turns for a request with 256 changes or more.
+So the guess was wrong, or the overlap of sending and working was worth more. It was dropped. The change was to have `ask_in_turn` take all three turns for a request with 256 changes or more ([the patch](../patches/copy-one-batch-at-a-time.patch)).
 
 The limit is one transaction for each file, under one mutex. The next thing to try is one transaction for a directory's files: it would load, stamp and store the parent once, and
 lock a range of names once. `Txn::new_ino` gives one number for each transaction, and `Txn::get` searches the writes in a line, so both must change first.
