@@ -52,3 +52,8 @@ Remembering each complaint would have cost a stall for each server and each new 
 A path that fails while the locks are spread still costs one move, and that one standby is then lost to everybody. To serve just that node another way is left to do.
 
 **Tests.** `sim/losses.rs`; the unit tests of `links.rs`; `lossy-majority-loses-mounts`, `lossy-nodes-keep-a-dead-nodes-locks` and `one-bad-path-keeps-moving-the-locks`. The simulation's `World::lose` delays what is lost as TCP would, but loses no acknowledgements.
+
+## A leader that never stepped aside
+
+`lossy-leader-steps-aside` then failed in the gate. A leader stepped aside only once some node had been silent for a lease. With TCP's back-off bounded, half of the leader's packets could be lost for 30 s without that, while a sound standby stood by.
+The leader now also gives another server one try if congestion has lasted for two leases, and no node is sound.

@@ -48,3 +48,5 @@ A program that links the library also has only `absence_timeout` if a firewall r
 - `a_directory_that_a_lost_node_moved_into_a_tree_is_counted_by_another` needed a commit to beat the relabelling. Once the draws had shifted, the commit came 0.6 ms late, and nothing was left to adopt. A paused node now holds one of the files until the mover is dead.
 
 **Tests.** `sim/absences.rs`; `unnamed-file-of-a-silent-machine`, `absent-machines-files-outlast-a-failover`.
+
+`a_deletion_in_many_steps_is_finished_by_another_node` likewise expected a machine without power to lose its 300 open files. It now sees them kept, and evicts.

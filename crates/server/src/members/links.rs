@@ -135,6 +135,11 @@ impl Links {
         self.congested_since.is_some()
     }
 
+    /// For longer than a passing burst would.
+    pub fn has_congestion_lasted(&self, now: Instant) -> bool {
+        self.congested_since.is_some_and(|since| now - since > self.lease.saturating_mul(2))
+    }
+
     pub fn is_lossy(&self, who: Incarnation) -> bool {
         self.all.get(&who).is_some_and(|link| link.is_lossy)
     }

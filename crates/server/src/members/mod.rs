@@ -267,6 +267,10 @@ pub async fn watch(
                 !links.is_congested() || most_servers > 1 && (servers < most_servers || !is_any_sound());
             let may_step_aside =
                 may_do_better && (turns == 0 || may_be_another && !outages.has_heard_anyone());
+            // Heartbeats may keep getting through on such a link, so that nobody is ever missed while everybody crawls.
+            if turns == 0 && most_servers > 1 && links.has_congestion_lasted(now) && !is_any_sound() {
+                return Verdict::StepAside;
+            }
             if roster.seats.values().any(|seat| !seat.closing) {
                 knocks = Knocks::new(now);
             } else if is_wanted {

@@ -90,10 +90,18 @@ fn a_deletion_in_many_steps_is_finished_by_another_node() {
         }
         dying.call(Op::Unlink((Ino::ROOT, "large".into()))).await.unwrap();
         dying.sync().await.unwrap();
+        // Or a reset might tell the leader that its process has ended.
+        sever(cluster, dying.process.machine, cluster.servers());
         dying.process.strike(Blow::PowerLoss);
         assert!(cluster.check().await.data_bytes > 6000 << 12);
 
+        // The deletion is finished at once, but its open files are kept until it is evicted.
         cluster.world.sleep(60 * SECOND).await;
+        assert_eq!(heir.process.count(Mark::OrphanReaped), 1);
+        let status = cluster.status().await.unwrap();
+        let [absent] = &status.absent.0[..] else { panic!("{:?} are absent", status.absent) };
+        cluster.order(shoal_format::wire::Order::Evict(absent.incarnation)).await.unwrap();
+        cluster.world.sleep(12 * SECOND).await;
         heir.sync().await.unwrap();
         assert_eq!([Mark::OrphansSwept, Mark::OrphanReaped].map(|mark| heir.process.count(mark)), [3, 301]);
         assert_eq!(cluster.check().await.data_bytes, 6000 << 12);
