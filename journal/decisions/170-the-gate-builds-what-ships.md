@@ -42,3 +42,8 @@ We also considered building them at idle priority beside the tests, whose cores 
 - A site that deploys `cargo build --release` loses up to a sixth of a mount's rate. The changelog names the command that keeps it.
 - The Python tests run without Rust's debug assertions.
 - No test builds the Python package with LTO, which is what showed the bug.
+
+## Measured afterwards
+
+The first whole run took 46 minutes, with other builds beside it: 8 to build, and 38 for the tests. The package's test took 1,609 s of those. So the gate is over its aim of 35 minutes.
+The simulation's scenarios also took 2.5 times what `tests/times` says at the median, and some ten times. Whether that is the machine or 0.4.0's changes isn't known; run both builds' scenarios on one quiet machine to see.
