@@ -117,3 +117,4 @@ The links in the third column lead to [the journal](../README.md#bugs), which sa
 | G33 | A read-only `open` can wait for the journal: reading 50 cached files took 81 flushes. So do 97% of the main job's retags by mount. Keep the journal's stores quick | None has been tried. It is the price of [holding up only a stopped node's own files](H623-a-stopped-node-holds-up-a-failover.md) | `opens-wait-for-the-journal` |
 | | **Tests** | | |
 | G48 | The trials of [standby stores](../decisions/156-a-store-that-fails-over.md) boot a guest kernel, and one boot in a dozen hung on a busy machine. They now run only in the soak | No cause is known. A guest that hangs is killed, and its output is kept | None yet. The trials that source `san.sh` can meet it |
+| G50 | The trial `rename-wins-twice-on-a-moved-mount` takes about 80 s of the 100 that it allows, where `tests/times` says 60. It ran out of time once in six runs. No rename was seen to win twice | No cause is known. Time it beside 0.3.0, since lookups have gained work for [F142](F142-mount-on-a-renamed-file.md) | That trial, which is in the gate |
